@@ -37,3 +37,9 @@ groups:
       - alert: GarbageIsNotCollected
         expr: sum(increase(firstlight_collection_failures_total[15m])) > 0
         for: 30m
+      - alert: StreamHasStopped
+        expr: max by (stream) (firstlight_stream_halted) > 0
+        for: 1m
+      - alert: StreamIsBehind
+        expr: max by (stream) (firstlight_stream_lag_seconds) > 60
+        for: 5m

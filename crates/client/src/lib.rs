@@ -32,7 +32,7 @@ use base64::prelude::BASE64_STANDARD;
 use firstlight_model::access::{Grant, NewToken, TokenSummary};
 use firstlight_model::api::{Explanation, JobSummary, NewTable, NodeSummary, Submission, TableSummary};
 use firstlight_model::progress::Progress;
-use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
+use firstlight_model::stream::{Alteration, Ingested, Resumed, StreamDefinition, StreamStatus};
 use firstlight_model::{Options, UserProgram};
 use futures::future::ready;
 use reqwest::{Method, Response};
@@ -195,6 +195,16 @@ impl Client {
     /// Creates a stream, unless there is one of this name and definition already.
     pub async fn create_stream(&self, name: &str, definition: &StreamDefinition) -> Result<StreamStatus, Error> {
         self.fetch(ApiRequest::new(Method::PUT, &["streams", name]).json(definition)?, Timeouts::UNHEDGED).await
+    }
+
+    /// Alters a stream, and returns once every later record gets the new definition.
+    pub async fn alter_stream(&self, name: &str, alteration: &Alteration) -> Result<StreamStatus, Error> {
+        self.fetch(ApiRequest::new(Method::PATCH, &["streams", name]).json(alteration)?, Timeouts::UNHEDGED).await
+    }
+
+    /// Lets a stream that has stopped go on without what it has lost.
+    pub async fn resume_stream(&self, name: &str) -> Result<Resumed, Error> {
+        self.fetch(ApiRequest::new(Method::POST, &["streams", name, "resumption"]), Timeouts::UNHEDGED).await
     }
 
     /// Takes over a stream whose folder, `streams/ID`, has been moved from a cluster that lost its metadata store.

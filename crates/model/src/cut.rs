@@ -60,12 +60,17 @@ impl Cut {
 
     /// Whether `chunk` is committed.
     pub fn contains(&self, chunk: ChunkId) -> bool {
-        chunk.seq < self.prefix(chunk.map)
+        self.0.get(chunk.map as usize).is_some_and(|&prefix| chunk.seq < prefix)
     }
 
     /// The chunks that it holds.
     pub fn label(&self) -> Label {
         self.0.iter().zip(0..).map(|(&end, map)| Span { map, start: 0, end }).collect()
+    }
+
+    /// Adds maps of which nothing is committed, until there are as many as `other` has.
+    pub fn widen_to(&mut self, other: &Cut) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
     }
 
     /// Adds `label` if it starts exactly where the cut ends, in every map that it names. Says whether it did.

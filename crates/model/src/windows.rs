@@ -13,7 +13,7 @@ use humantime_serde::re::humantime;
 use serde::{Deserialize, Serialize};
 
 use crate::Cut;
-use crate::stream::StreamId;
+use crate::stream::{Revision, StreamId};
 
 /// Names a window: its start, divided by the slide.
 pub type WindowId = i64;
@@ -105,6 +105,9 @@ pub struct Continuous {
     pub name: String,
     /// The stream's id, which tells it from a later stream of the same name.
     pub stream: StreamId,
+    /// The revision of the stream whose columns the job was planned over. It never sees one that is added later.
+    #[serde(deserialize_with = "crate::stored::since::<5, _, _>")]
+    pub revision: Revision,
     /// The job's windows.
     pub windowing: Windowing,
     /// The first window, and the chunks that it and all later ones can do without.
@@ -120,7 +123,7 @@ pub struct Continuous {
 /// How far a continuous job is to read, and what that will complete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TargetFrontier {
-    /// The cut to reach.
+    /// The cut to reach. It has more maps than the last if the stream has gained partitions.
     pub end: Cut,
     /// No later chunk adds to a window before this one.
     pub first_open: WindowId,

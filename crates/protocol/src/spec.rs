@@ -84,7 +84,7 @@ impl JobSpec {
 
     /// Whether `label` has chunks of the sample.
     pub(crate) fn is_in_sample(&self, label: &Label) -> bool {
-        label.spans().iter().any(|span| span.map >= self.scan.own_maps())
+        self.continuous.is_none() && label.spans().iter().any(|span| span.map >= self.scan.own_maps())
     }
 
     /// The rank below which chunks may be mapped ahead of `horizon`. Without a sample, only a large cluster has a

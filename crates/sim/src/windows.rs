@@ -34,6 +34,8 @@ pub struct SimStream {
     pub lasts: Duration,
     /// The most chunks of one map that a target frontier adds.
     pub stride: u32,
+    /// How many partitions the stream gains, once half the chunks of its first are decided.
+    pub added_maps: u32,
 }
 
 /// A window as one coordinator saved it.
@@ -66,6 +68,7 @@ impl SimStream {
             disorder_micros: rng.pick(&[1, SPAN / 20, SPAN / 3]),
             lasts: length * rng.pick(&[0, 1, 2]),
             stride: rng.pick(&[1, 3, 100]),
+            added_maps: 0,
         }
     }
 }
@@ -85,7 +88,8 @@ impl Fault {
 
 impl Log {
     pub(crate) fn new(stream: SimStream, seed: u64, lengths: &Cut) -> Log {
-        let lengths: Vec<u32> = lengths.prefixes().iter().map(|length| length + 1).collect();
+        let mut lengths: Vec<u32> = lengths.prefixes().iter().map(|length| length + 1).collect();
+        lengths.extend(vec![lengths[0]; stream.added_maps as usize]);
         let mut log = Log { stream, seed, lengths, expected: Vec::new(), published: Vec::new() };
         let all = Cut::from(log.lengths.clone()).label();
         log.expected = log.by_window(all.chunks().flat_map(|chunk| log.records_of(chunk))).into_iter().collect();
@@ -97,11 +101,12 @@ impl Log {
     pub(crate) fn plan(&self) -> Continuous {
         let is_early = |chunk| self.records_of(chunk).all(|record| !self.matters(record, self.stream.first));
         let skipped = |(&length, map)| (0..length - 1).take_while(|&seq| is_early(ChunkId { map, seq })).count() as u32;
-        let end = Vec::from_iter(self.lengths.iter().zip(0..).map(skipped)).into();
+        let end = Vec::from_iter(self.lengths.iter().zip(0..self.first_maps()).map(skipped)).into();
         let start = TargetFrontier { end, first_open: self.stream.first, is_behind: false };
         Continuous {
             name: String::new(),
             stream: StreamId(self.seed),
+            revision: 0,
             windowing: self.stream.windowing,
             start,
             windows_before: 0,
@@ -121,7 +126,12 @@ impl Log {
 
     fn watermark(&self, map: MapId, chunks: u32) -> i64 {
         let length = self.lengths[map as usize];
-        if chunks == length { 100 * SPAN } else { SPAN * i64::from(chunks) / i64::from(length) }
+        let start = if map < self.first_maps() { 0 } else { self.watermark(0, self.lengths[0] / 2) };
+        if chunks == length { 100 * SPAN } else { start + (SPAN - start) * i64::from(chunks) / i64::from(length) }
+    }
+
+    fn first_maps(&self) -> u32 {
+        self.lengths.len() as u32 - self.stream.added_maps
     }
 
     fn windows_of(&self, record: ChunkId) -> std::ops::Range<WindowId> {
@@ -142,12 +152,18 @@ impl Log {
     /// The next target frontier, if anything past `from` has been decided.
     fn target_frontier(&self, now: Time, from: &Cut) -> Option<TargetFrontier> {
         let share = if now >= self.stream.lasts { 1.0 } else { now.div_duration_f64(self.stream.lasts) };
-        let decided: Vec<u32> = self.lengths.iter().map(|&length| (f64::from(length) * share) as u32).collect();
+        let mut decided: Vec<u32> = self.lengths.iter().map(|&length| (f64::from(length) * share) as u32).collect();
         let reach = |(&from, &decided): (&u32, &u32)| decided.clamp(from, from + self.stream.stride);
-        let end: Vec<u32> = from.prefixes().iter().zip(&decided).map(reach).collect();
+        let has_grown = decided[0] > self.lengths[0] / 2;
+        decided.truncate(if has_grown { decided.len() } else { self.first_maps() as usize });
+        let end: Vec<u32> = from.prefixes().iter().chain(std::iter::repeat(&0)).zip(&decided).map(reach).collect();
         let watermark = end.iter().zip(0..).map(|(&chunks, map)| self.watermark(map, chunks)).min()?;
         let (first_open, is_behind) = (self.stream.windowing.first_open_at(watermark), end < decided);
-        (end != from.prefixes()).then(|| TargetFrontier { end: end.into(), first_open, is_behind })
+        (end.iter().map(|&chunks| u64::from(chunks)).sum::<u64>() > from.chunk_count()).then(|| TargetFrontier {
+            end: end.into(),
+            first_open,
+            is_behind,
+        })
     }
 }
 

@@ -41,6 +41,15 @@ fn so_does_every_continuous_seed() {
 }
 
 #[test]
+fn so_does_every_continuous_seed_whose_stream_gains_partitions() {
+    for seed in FIRST_CONTINUOUS_SEED + 3_000..FIRST_CONTINUOUS_SEED + 4_000 {
+        let mut scenario = Scenario::random(seed);
+        scenario.stream.as_mut().unwrap().added_maps = 1 + (seed % 3) as u32;
+        assert_eq!(scenario.run().violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn continuous_seeds_that_once_found_a_bug_pass() {
     for seed in [165, 706, 8_479, 22_473, 25_543, 36_597].map(|seed| FIRST_CONTINUOUS_SEED + seed) {
         assert_eq!(Scenario::random(seed).run().violation, None, "seed {seed}");

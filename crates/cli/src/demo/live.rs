@@ -25,16 +25,9 @@ GROUP BY window_start, service ORDER BY service";
 
 /// Creates the stream, and starts the query, which outlives this call.
 pub async fn start(client: &Client) -> Result<()> {
-    let definition = StreamDefinition {
-        schema: "scan_time TIMESTAMP, service VARCHAR, charge DECIMAL(12,2)".into(),
-        time: "scan_time".into(),
-        lateness: LATENESS,
-        partitions: Some(1),
-        topic: None,
-        ahead: StreamDefinition::default_ahead(),
-        idle: None,
-        history: StreamDefinition::default_history(),
-    };
+    let schema = "scan_time TIMESTAMP, service VARCHAR, charge DECIMAL(12,2)".into();
+    let definition =
+        StreamDefinition { partitions: Some(1), ..StreamDefinition::new(schema, "scan_time".into(), LATENESS) };
     client.create_stream(STREAM, &definition).await?;
     client.submit(QUERY, Options { name: Some("by_service".into()), ..Options::default() }).try_next().await?;
     Ok(())

@@ -6,6 +6,8 @@
 //! **No `on_time` record is behind the watermark at which its chunk starts.** So a window is complete once every
 //! partition has a decision whose watermark has reached its end.
 
+mod definition;
+mod status;
 mod topic_history;
 mod unknown_keys;
 
@@ -13,13 +15,13 @@ use std::fmt;
 use std::ops::Add;
 use std::time::Duration;
 
-use chrono::{DateTime, Utc};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::definition::{Alteration, EpochUnit, MessageFormat, StreamDefinition, TopicStart, parse_retention};
+pub use self::status::{Ingested, PartitionStatus, Rejection, Resumed, StreamStatus};
 pub use self::topic_history::TopicHistory;
 pub use self::unknown_keys::{HIDDEN_COLUMN, UNKNOWN_KEYS_COLUMN, UnknownKeys, may_read_unknown_keys};
-use crate::api::Column;
 use crate::{NodeId, mix, stored};
 
 /// A moment, in microseconds since 1970 in UTC.
@@ -30,6 +32,12 @@ pub const MIN_TIME: Micros = Micros::MIN;
 
 /// The column that a stream has beside those of its schema. It holds a [`Timing`]'s name.
 pub const TIMING_COLUMN: &str = "_timing";
+
+/// The most partitions that a stream can have.
+pub const PARTITIONS_MAX: u32 = 256;
+
+/// Counts the changes to a stream. It is zero only for a stream of format 4 that has had none.
+pub type Revision = u32;
 
 /// Names one incarnation of a stream. A stream that is dropped and created again has another id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,68 +63,6 @@ impl StreamId {
         };
         (0..partitions).filter_map(choose).collect()
     }
-}
-
-/// The body of `PUT /v1/streams/NAME`. It never changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct StreamDefinition {
-    /// `col TYPE, ...`
-    pub schema: String,
-    /// The column that holds each record's event time.
-    pub time: String,
-    /// How far behind the greatest event time a record may be, and still be on time.
-    #[serde(with = "humantime_serde")]
-    #[schema(value_type = String)]
-    pub lateness: Duration,
-    /// How many partitions the log has. An existing topic has its own number.
-    #[serde(default)]
-    pub partitions: Option<u32>,
-    /// An existing Kafka topic to read, with one JSON object in each message.
-    #[serde(default)]
-    pub topic: Option<String>,
-    /// How far ahead of its arrival a record may be dated, and not be `future`.
-    #[serde(with = "humantime_serde", default = "StreamDefinition::default_ahead")]
-    #[schema(value_type = String)]
-    pub ahead: Duration,
-    /// How long the whole stream must be silent before the watermark moves on to the present. By default, that is 5 s
-    /// plus the time by which its last records came too late for the lateness.
-    #[serde(default, serialize_with = "humantime_serde::serialize", deserialize_with = "deserialize_idle")]
-    #[schema(value_type = Option<String>)]
-    pub idle: Option<Duration>,
-    /// How far back a new query can start. The table keeps its records for ever.
-    #[serde(with = "humantime_serde", default = "StreamDefinition::default_history")]
-    #[schema(value_type = String)]
-    pub history: Duration,
-}
-
-impl StreamDefinition {
-    /// The default of [`StreamDefinition::ahead`].
-    pub fn default_ahead() -> Duration {
-        Duration::from_secs(60)
-    }
-
-    /// The default of [`StreamDefinition::history`].
-    pub fn default_history() -> Duration {
-        Duration::from_secs(7 * 24 * 3600)
-    }
-}
-
-/// The default of [`StreamDefinition::idle`] for records that come in time.
-const LIVE_IDLE: Duration = Duration::from_secs(5);
-
-/// Format 4 stored the default as if the user had chosen [`LIVE_IDLE`].
-fn deserialize_idle<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Duration>, D::Error> {
-    #[derive(Deserialize)]
-    struct Required(#[serde(with = "humantime_serde")] Duration);
-    #[derive(Deserialize)]
-    struct Optional(#[serde(with = "humantime_serde")] Option<Duration>);
-
-    impl From<Required> for Optional {
-        fn from(Required(idle): Required) -> Optional {
-            Optional((idle != LIVE_IDLE).then_some(idle))
-        }
-    }
-    stored::changed::<5, Required, _, Optional>(field).map(|idle| idle.0)
 }
 
 /// A span of time, in the unit of [`Micros`].
@@ -191,7 +137,7 @@ impl Arrival {
     }
 }
 
-/// Where a partition stands between two chunks. No field ever falls.
+/// Where a partition stands between two chunks. No field falls, but for the offset at a [`Loss`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     /// How many chunks come before, and so the number of the next.
@@ -273,7 +219,7 @@ impl EventTimes {
     }
 }
 
-/// The parts of a [`StreamDefinition`] that decide timings and watermarks.
+/// The parts of a [`StreamDefinition`] that decide timings and watermarks, at one revision of the stream.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs, reason = "the definition explains them")]
 pub struct Rules {
@@ -284,19 +230,24 @@ pub struct Rules {
     pub waits_for_old_records: bool,
     /// Whether the log is an existing topic, whose producers choose the partitions and record no times of arrival.
     pub is_external: bool,
+    /// What was promised before the lateness was last lowered.
+    pub former_lateness: Option<FormerLateness>,
 }
 
-impl From<&StreamDefinition> for Rules {
-    fn from(definition: &StreamDefinition) -> Rules {
-        let StreamDefinition { lateness, ahead, idle, .. } = *definition;
-        let is_external = definition.topic.is_some();
-        Rules {
-            lateness: micros(lateness),
-            ahead: micros(ahead),
-            idle: micros(idle.unwrap_or(LIVE_IDLE)),
-            waits_for_old_records: idle.is_none(),
-            is_external,
-        }
+/// The longest lateness that a stream has had, which still holds for the records that arrived before it was lowered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerLateness {
+    /// That lateness.
+    pub lateness: Micros,
+    /// When the lateness was last lowered.
+    pub until: Micros,
+}
+
+impl Rules {
+    /// The lateness that must be allowed while records may still be unread that arrived at `arrival`.
+    pub fn lateness_at(&self, arrival: Micros) -> Micros {
+        let former = self.former_lateness.filter(|former| arrival < former.until);
+        former.map_or(self.lateness, |former| former.lateness.max(self.lateness))
     }
 }
 
@@ -357,6 +308,33 @@ pub struct Decision {
     pub conflicts: Vec<u64>,
     /// The batches whose idempotency keys were first seen in it.
     pub keys: Vec<BatchId>,
+    /// The revision of the stream by which its messages are parsed.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub revision: Revision,
+    /// The ids that its Avro messages name, and that the schema registry did not know at the time.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub unknown_schemas: Vec<u32>,
+    /// What it passes over. The log is not read for such a chunk.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub loss: Option<Loss>,
+}
+
+impl Decision {
+    /// A decision that leaves nothing out, and has no keys or times.
+    pub fn plain(from: Position, to: Position, clock: Micros, revision: Revision) -> Decision {
+        let (duplicates, conflicts, keys, unknown_schemas) = Default::default();
+        Decision { from, to, times: None, clock, duplicates, conflicts, keys, revision, unknown_schemas, loss: None }
+    }
+}
+
+/// Part of a log that a partition has gone on without. It is one row of `NAME_rejected`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// What was lost, and how.
+    pub what: String,
+    /// Whether the table's rows no longer match the chunks before it. No continuous query reads across a break, since it
+    /// could count a record twice.
+    pub is_break: bool,
 }
 
 /// The stored record of one partition. A decision takes effect when this is written, on condition that no other
@@ -376,7 +354,7 @@ pub struct Head {
     /// The sequencer has read all that the log had acknowledged by this time. It is the sequencer's heartbeat: it
     /// moves even while there is nothing to decide, but only if the log can be read.
     pub caught_up: Micros,
-    /// Why no more can ever be decided.
+    /// Why no more can be decided, unless the stream is resumed.
     pub halted: Option<String>,
     /// Keys that were decided before this time may have been forgotten. The clock cannot tell, since it may be set back.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
@@ -390,6 +368,21 @@ pub struct Head {
     /// The keys that records have had, and that are no columns.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub unknown_keys: UnknownKeys,
+    /// The revision of the stream that its sequencer had. One with an earlier revision may not take over.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub revision: Revision,
+    /// How many partitions its sequencer knew of. It is stored before any decision that was made with that knowledge.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub partitions: u32,
+    /// How many offsets of an existing topic's history expired before they were read.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub expired_offsets: u64,
+    /// The decision by which the partition was last resumed, without its keys.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub resumption: Option<Decision>,
+    /// The first decision after the last break.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub unbroken_from: u64,
 }
 
 /// When a partition's last record came, and how old it was. The one that came later is the greater.
@@ -420,66 +413,31 @@ impl Head {
             last_record: None,
             topic_history: None,
             unknown_keys: UnknownKeys::default(),
+            revision: 0,
+            partitions: 0,
+            expired_offsets: 0,
+            resumption: None,
+            unbroken_from: 0,
         }
     }
-}
 
-/// The reply to `POST /v1/streams/NAME/records`. A repeat gets the same one, and adds nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Ingested {
-    /// How many lines are records of the stream.
-    pub accepted: u64,
-    /// The others, which are kept in `NAME_rejected`.
-    pub rejected: Vec<Rejection>,
-    /// Up to 20 of the records' keys that are no columns. They are kept in the column `_unknown_keys`.
-    #[serde(default, skip_serializing_if = "UnknownKeys::is_empty")]
-    pub unknown_keys: UnknownKeys,
-}
+    /// Ends a halt by a `decision` that says what was lost.
+    pub fn resume(&mut self, decision: Decision) {
+        if decision.loss.as_ref().is_some_and(|loss| loss.is_break) {
+            self.unbroken_from = decision.to.seq;
+        }
+        (self.halted, self.topic_history) = (None, None);
+        self.resumption = Some(Decision { keys: Vec::new(), ..decision.clone() });
+        self.record(decision);
+    }
 
-/// A line that could not be parsed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Rejection {
-    /// The line's number in the batch, from one.
-    pub line: u64,
-    /// What is wrong with it.
-    pub why: String,
-}
-
-/// The reply to `GET /v1/streams/NAME`, and one of the list that `GET /v1/streams` returns.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct StreamStatus {
-    /// What tells it from an earlier or a later stream of the same name.
-    pub id: String,
-    /// The stream's name.
-    pub name: String,
-    /// What the stream was created with.
-    pub definition: StreamDefinition,
-    /// The columns of its table.
-    pub columns: Vec<Column>,
-    /// How its log could lose records, and what has gone wrong.
-    pub warnings: Vec<String>,
-    /// Up to 20 of the keys that its records have had, and that are no columns.
-    #[serde(default)]
-    pub unknown_keys: UnknownKeys,
-    /// The records that have been decided.
-    pub records: RecordCounts,
-    /// The least of its partitions' watermarks, once all have one.
-    pub watermark: Option<DateTime<Utc>>,
-    /// Each partition.
-    pub partitions: Vec<PartitionStatus>,
-}
-
-/// How far one partition has got.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct PartitionStatus {
-    /// The name of the node that sequences it.
-    pub sequencer: Option<String>,
-    /// The records that have been decided.
-    pub records: RecordCounts,
-    /// How many of those are not yet in the tables.
-    pub untabled_records: u64,
-    /// How many messages in the log are not yet decided, if the log could be asked.
-    pub lag_messages: Option<u64>,
-    /// The partition's watermark, once it has one.
-    pub watermark: Option<DateTime<Utc>>,
+    /// Adds the next decision.
+    pub fn record(&mut self, decision: Decision) {
+        // A full page is in the shared store by now, so the head starts the next.
+        if self.page.len() as u64 == PAGE_DECISIONS {
+            self.page.clear();
+        }
+        self.position = decision.to;
+        self.page.push(decision);
+    }
 }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
-use firstlight_model::stream::{Micros, StreamDefinition, StreamId, StreamStatus};
+use firstlight_model::stream::{Alteration, Micros, Resumed, StreamDefinition, StreamId, StreamStatus};
 use firstlight_storage::streams::Streams;
 use futures::future::try_join_all;
 
@@ -41,6 +41,25 @@ impl StreamsApi {
         // A backup of the metadata store that lacks the stream would abandon its records, so it must be refused.
         self.rollback_detector.mark().await?;
         status_of(&self.membership, &stream).await
+    }
+
+    /// Alters a stream, and returns once that is in force. `None` if there is no such stream.
+    pub async fn alter(&self, name: &str, alteration: &Alteration) -> Result<Option<StreamStatus>, Failure> {
+        let Some(stream) = self.streams.named(&name.to_lowercase()).await? else { return Ok(None) };
+        if let Some(added) = &alteration.add_columns {
+            self.catalog.check_continued_with(stream.name(), added).await?;
+        }
+        let stream = self.streams.alter(&stream, alteration, self.now().await?).await?;
+        // A backup of the metadata store that lacks the change could not read the batches that follow it.
+        self.rollback_detector.mark().await?;
+        status_of(&self.membership, &stream).await.map(Some)
+    }
+
+    /// Lets a stream that has halted go on without what it has lost. `None` if there is no such stream.
+    pub async fn resume(&self, name: &str) -> Result<Option<Resumed>, Failure> {
+        let Some(stream) = self.streams.named(&name.to_lowercase()).await? else { return Ok(None) };
+        let lost = self.streams.resume(&stream).await?;
+        self.rollback_detector.mark().await.map(|()| Some(Resumed { lost }))
     }
 
     /// Takes over the stream that had this name and `id` in a cluster that lost its metadata store.

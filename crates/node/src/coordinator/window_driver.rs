@@ -14,7 +14,7 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_compute::{ArrowRows, ProgramAnswer};
 use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
-use firstlight_model::stream::{Decision, MIN_TIME, Position};
+use firstlight_model::stream::{Decision, Loss, MIN_TIME, Position};
 use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
 use firstlight_protocol::{Commit, EmittedWindows, EpochStart};
 use firstlight_storage::retry::retry_transient_with;
@@ -74,7 +74,7 @@ pub(super) struct WindowDriver {
     job: Arc<Job>,
     continuous: Continuous,
     /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
-    followed: OnceCell<(Arc<Stream>, Vec<watch::Receiver<SequencingProgress>>)>,
+    followed: OnceCell<(Arc<Stream>, Mutex<Vec<watch::Receiver<SequencingProgress>>>)>,
     late_records: LateRecords,
     pinned_at: Mutex<Instant>,
     /// Set once this coordinator's epoch start is stored.
@@ -129,10 +129,18 @@ impl WindowDriver {
         rest: Duration,
     ) -> Result<TargetFrontier, Failure> {
         let due_at = Instant::now() + rest;
-        let mut watches = self.retry_for_ever(|| self.followed()).await?.1.clone();
+        let (stream, held) = self.retry_for_ever(|| self.followed()).await?;
+        let mut watches = held.lock().clone();
         loop {
             let progress: Vec<SequencingProgress> =
                 watches.iter_mut().map(|watch| watch.borrow_and_update().clone()).collect();
+            // No decision is used without all the partitions that its sequencer knew of.
+            let partitions = progress.iter().map(|it| it.partitions).fold(from.end.prefixes().len() as u32, u32::max);
+            if partitions as usize > watches.len() {
+                watches.extend((watches.len() as u32..partitions).map(|partition| stream.watch(partition)));
+                held.lock().clone_from(&watches);
+                continue;
+            }
             let search = || self.rollback_detector.read_from_real_store(|| self.next_frontier(&from, &progress));
             let (next, records) = self.retry_for_ever(search).await?;
             let (is_due, closes_window) = (Instant::now() >= due_at, next.first_open > from.first_open);
@@ -140,7 +148,8 @@ impl WindowDriver {
             if is_due && !closes_window && !next.is_behind {
                 fail_if_halted(&from, &progress)?;
             }
-            if next.end != from.end && (is_due || closes_window || from.is_behind || records >= RECORDS_EAGER) {
+            let has_chunks = next.end.chunk_count() > from.end.chunk_count();
+            if has_chunks && (is_due || closes_window || from.is_behind || records >= RECORDS_EAGER) {
                 return Ok(next);
             }
             let changed = select_all(watches.iter_mut().map(|watch| watch.changed().boxed()));
@@ -227,11 +236,13 @@ impl WindowDriver {
     }
 
     /// Opens the stream and watches its partitions, on first use.
-    async fn followed(&self) -> Result<&(Arc<Stream>, Vec<watch::Receiver<SequencingProgress>>), Failure> {
+    async fn followed(&self) -> Result<&(Arc<Stream>, Mutex<Vec<watch::Receiver<SequencingProgress>>>), Failure> {
         let follow = async || {
             let stream = self.streams.get(self.continuous.stream).await?;
-            let watches = (0..stream.partitions()).map(|partition| stream.watch(partition)).collect();
-            Ok((stream, watches))
+            // What this node last saw may be a halt that has since been resumed.
+            stream.heads().await?;
+            let watches = Vec::from_iter((0..stream.partitions()).map(|partition| stream.watch(partition)));
+            Ok((stream, Mutex::new(watches)))
         };
         self.followed.get_or_try_init(follow).await
     }
@@ -249,7 +260,9 @@ impl WindowDriver {
             let watermark = if position.seq == seq { position.watermark } else { MIN_TIME };
             PartitionCursor { seq, watermark, decided: position.seq, ahead: VecDeque::new() }
         };
-        let mut cursors: Vec<PartitionCursor> = from.end.prefixes().iter().zip(progress).map(cursor).collect();
+        // A partition that the stream has gained is read from its start.
+        let reached = from.end.prefixes().iter().chain(std::iter::repeat(&0));
+        let mut cursors: Vec<PartitionCursor> = reached.zip(progress).map(cursor).collect();
         // A window closes only when every partition's watermark has passed it.
         let first_open = |cursors: &[PartitionCursor]| {
             let watermark = cursors.iter().map(|cursor| cursor.watermark).min().unwrap_or(MIN_TIME);
@@ -281,6 +294,12 @@ impl WindowDriver {
             if cursor.watermark < next.from.watermark {
                 cursor.watermark = next.from.watermark;
                 continue;
+            }
+            // The windows that can close before a break are published first.
+            match next.loss.as_ref().filter(|loss| loss.is_break) {
+                Some(loss) if chunks == 0 => return Err(cannot_cross(loss)),
+                Some(_) => break,
+                None => {}
             }
             let Decision { from, to, .. } = cursor.ahead.pop_front().ok_or_else(missing)?;
             cursor.seq = to.seq;
@@ -355,6 +374,12 @@ impl WindowDriver {
         };
         retry_transient_with(std::iter::repeat(RETRY_PAUSE), || attempt().inspect_err(log)).await
     }
+}
+
+fn cannot_cross(Loss { what, .. }: &Loss) -> Failure {
+    Failure::Permanent(format!(
+        "the stream was resumed where no query can follow it: {what}. Start the query from a later time"
+    ))
 }
 
 /// Fails if the job has read a halted partition to its end. That partition's watermark will never advance, so no later

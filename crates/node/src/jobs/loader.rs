@@ -139,10 +139,10 @@ impl ProgramLoader {
     async fn load_continuous(
         &self,
         job: &Job,
-        &Continuous { stream, windowing, .. }: &Continuous,
+        &Continuous { stream, revision, windowing, .. }: &Continuous,
         mut tables: Tables,
     ) -> Result<Arc<dyn Program>, Failure> {
-        let stream = self.streams.get(stream).await?;
+        let stream = Arc::new(self.streams.get(stream).await?.as_of(revision).await?);
         let per_window = match &job.plan.work {
             Work::Sql(sql) => {
                 let may_wait = !tables.is_empty();

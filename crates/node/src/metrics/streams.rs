@@ -15,6 +15,33 @@ pub(crate) struct StreamMetrics {
     duplicates: Family<Labels<1>, Counter>,
     decided: Family<Labels<2>, Counter>,
     watermarks: Family<Labels<2>, Gauge>,
+    lags: [Family<Labels<2>, Gauge>; 3],
+}
+
+/// One partition's gauges of lag. They are removed with this, since they would look stuck once another node runs it.
+pub(crate) struct PartitionLag<'a> {
+    metrics: &'a StreamMetrics,
+    labels: Labels<2>,
+}
+
+impl PartitionLag<'_> {
+    pub(crate) fn set_halted(&self, is_halted: bool) {
+        self.metrics.lags[0].get_or_create(&self.labels).set(is_halted.into());
+    }
+
+    pub(crate) fn set_seconds(&self, seconds: i64) {
+        self.metrics.lags[1].get_or_create(&self.labels).set(seconds.max(0));
+    }
+
+    pub(crate) fn set_messages(&self, messages: u64) {
+        self.metrics.lags[2].get_or_create(&self.labels).set(messages as i64);
+    }
+}
+
+impl Drop for PartitionLag<'_> {
+    fn drop(&mut self) {
+        self.metrics.lags.iter().for_each(|family| _ = family.remove(&self.labels));
+    }
 }
 
 impl StreamMetrics {
@@ -41,6 +68,10 @@ impl StreamMetrics {
         self.watermarks.remove(&of_partition(stream, partition));
     }
 
+    pub(crate) fn lag_of(&self, stream: &str, partition: u32) -> PartitionLag<'_> {
+        PartitionLag { metrics: self, labels: of_partition(stream, partition) }
+    }
+
     pub(crate) fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("stream");
         registry.register("overloads", "Batches that were refused for lack of room", self.overloads.clone());
@@ -48,6 +79,16 @@ impl StreamMetrics {
         registry.register("duplicate_batches", "Resent batches that were left out", self.duplicates.clone());
         registry.register("records", "Records decided here, by what became of them", self.decided.clone());
         registry.register("watermark_seconds", "Watermarks of the partitions sequenced here", self.watermarks.clone());
+        let described = [
+            ("halted", "Whether a partition that is placed here has stopped"),
+            ("lag_seconds", "How long ago such a partition had read all that its log held"),
+            ("lag_messages", "The messages in such a partition's log that have yet to be decided"),
+        ];
+        for ((name, help), family) in described.into_iter().zip(&self.lags) {
+            // An alert can be checked against a node that has no partition, which shows a zero with empty labels.
+            family.get_or_create(&[("stream", String::new()), ("partition", String::new())]).set(0);
+            registry.register(name, help, family.clone());
+        }
     }
 }
 

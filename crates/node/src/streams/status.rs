@@ -26,6 +26,13 @@ pub(crate) async fn status_of(membership: &Membership, stream: &Stream) -> Resul
     let total = |tally: RecordCounts| tally.rows() + tally.rejected;
 
     let (mut partitions, mut unknown_keys) = (Vec::new(), UnknownKeys::default());
+    let expired: u64 = heads.iter().flatten().map(|head| head.expired_offsets).sum();
+    warnings.extend((expired > 0).then(|| {
+        format!(
+            "{expired} offsets that were older than the stream expired before they were read: see {}_rejected",
+            stream.name()
+        )
+    }));
     for ((head, in_table), end) in heads.into_iter().zip(in_table).zip(ends) {
         let position = head.as_ref().map_or(Position::start(0), |head| head.position);
         partitions.push(PartitionStatus {
@@ -36,6 +43,7 @@ pub(crate) async fn status_of(membership: &Membership, stream: &Stream) -> Resul
                 .ok()
                 .and_then(Result::ok)
                 .map(|(first, end)| end.saturating_sub(first.max(position.offset))),
+            halted: head.as_ref().and_then(|head| head.halted.clone()),
             watermark: DateTime::from_timestamp_micros(position.watermark),
         });
         if let Some(head) = head {

@@ -128,7 +128,8 @@ pub(super) fn assign_unassigned(
 }
 
 fn assign_own_blocks(spec: &JobSpec, end: &Cut, assigned: &Label, writer: &mut StateWriter, trusted: &[NodeId]) {
-    let maps = spec.scan.own_maps();
+    // A stream may have gained partitions since its job was planned.
+    let maps = if spec.continuous.is_some() { end.prefixes().len() as u32 } else { spec.scan.own_maps() };
     let state = writer.edit_deferred();
     let unassigned = end.label().intersection(&whole_maps(maps)).minus(&state.commit.cut.label()).minus(assigned);
     let by_node = match (&spec.continuous, std::mem::replace(&mut state.is_table_placed, true)) {

@@ -95,6 +95,7 @@ impl WindowPublisher {
             FrontierSearch::Found(frontier) => {
                 self.search = FrontierSearch::Idle;
                 let end = frontier.end.clone();
+                writer.edit().commit.cut.widen_to(&end);
                 writer.edit().window_progress.as_mut()?.target_frontier = frontier;
                 Some(end)
             }

@@ -42,7 +42,7 @@ impl Sequencer {
         let from = self.head.position;
         // A successor does not know when the batch arrived, so it can count the votes, but not start the watermark.
         let reached = self.front.time().min(self.first_arrived.unwrap_or(clock));
-        let watermark = reached.saturating_sub(self.rules.lateness);
+        let watermark = reached.saturating_sub(self.rules.lateness_at(self.first_arrived.unwrap_or(clock)));
         let against = chunk.medians.iter().take_while(|&&median| median < watermark).count();
         let is_unanimous = against == chunk.medians.len();
         if against >= VOTES_MIN || (is_unanimous && chunk.times.len() as u64 >= RECORDS_RATIO * from.counts.on_time) {
@@ -81,8 +81,7 @@ impl Sequencer {
         }
         // The keys that have been admitted meanwhile belong to the open chunk, and stay for its decision.
         let to = Position { seq: from.seq + 1, watermark, ..from };
-        let (duplicates, conflicts, keys) = Default::default();
-        self.record(Decision { from, to, times: None, clock, duplicates, conflicts, keys });
+        self.head.record(Decision::plain(from, to, clock, self.head.revision));
         NextStep::StoreThenDecide
     }
 

@@ -19,6 +19,8 @@
 //! **Time in which a partition could not hear is not silence**, of that partition or of the stream: a sender may have
 //! been waiting for it. Nor is time in which a batch was arriving or being refused, as a [`BatchId::NOTICE`] shows.
 //!
+//! A lateness that is lowered takes effect only once the log has been read up to what arrived at that time.
+//!
 //! If a log records no times of arrival, a probe bounds them: every record past the confirmed end arrived after the
 //! clock was read. A probe is also the sequencer's heartbeat: see [`Head::caught_up`].
 
@@ -29,8 +31,8 @@ mod keys;
 mod tests;
 
 use firstlight_model::stream::{
-    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Head, LastRecord, MIN_TIME, Micros, PAGE_DECISIONS,
-    Position, Rules, TopicHistory, UnknownKeys,
+    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Head, LastRecord, Loss, MIN_TIME, Micros, Position,
+    Rules, TopicHistory, UnknownKeys,
 };
 
 pub use self::first_batch::NextStep;
@@ -70,6 +72,8 @@ pub struct Sequencer {
     duplicates: Vec<u64>,
     /// Those of the duplicates whose key was first used with another body.
     conflicts: Vec<u64>,
+    /// See [`Decision::unknown_schemas`].
+    unknown_schemas: Vec<u32>,
     /// The latest arrival of a batch in the chunk that is being read.
     latest_arrival: Micros,
     /// Whether that chunk has a batch that some sequencer could find overdue.
@@ -121,6 +125,7 @@ impl Sequencer {
             keys,
             duplicates: Vec::new(),
             conflicts: Vec::new(),
+            unknown_schemas: Vec::new(),
             latest_arrival: MIN_TIME,
             may_have_overdue: false,
             has_notice: false,
@@ -153,9 +158,20 @@ impl Sequencer {
         self.head.position.offset = offset;
     }
 
-    /// The open chunk's records have these keys, which are no columns.
-    pub fn note_unknown_keys(&mut self, keys: &UnknownKeys) {
+    /// Goes on at `offset` in an existing topic, without the messages before it. The caller must store the head.
+    pub fn skip_to(&mut self, offset: u64, what: String, clock: Micros) {
+        let from = self.head.position;
+        let mut to = Position { seq: from.seq + 1, offset, ..from };
+        to.counts.rejected += 1;
+        self.head.expired_offsets += offset - from.offset;
+        let loss = Some(Loss { what, is_break: false });
+        self.head.record(Decision { loss, ..Decision::plain(from, to, clock, self.head.revision) });
+    }
+
+    /// The open chunk's records have these `keys`, which are no columns, and name these `schemas`, which do not exist.
+    pub fn note_unknown(&mut self, keys: &UnknownKeys, schemas: &[u32]) {
         self.head.unknown_keys.merge(keys);
+        self.unknown_schemas = schemas.to_vec();
     }
 
     /// The time at which the message at `offset` may be taken to have arrived, if its broker's timestamp is earlier. It
@@ -284,7 +300,7 @@ impl Sequencer {
             }
             bound = bound.max(probe.asked);
         }
-        to.watermark = to.watermark.max(self.checked_front().min(bound).saturating_sub(self.rules.lateness));
+        to.watermark = to.watermark.max(self.checked_front().min(bound).saturating_sub(self.rules.lateness_at(bound)));
         if (to.offset, to.watermark) == (from.offset, from.watermark) {
             return None;
         }
@@ -293,8 +309,10 @@ impl Sequencer {
         let conflicts = std::mem::take(&mut self.conflicts);
         (self.latest_arrival, self.may_have_overdue, self.has_notice) = (MIN_TIME, false, false);
         let keys = self.keys.decide(from.seq, clock);
-        let decision = Decision { from, to, times: chunk.whole_span(), clock, duplicates, conflicts, keys };
-        self.record(decision.clone());
+        let (times, unknown_schemas) = (chunk.whole_span(), std::mem::take(&mut self.unknown_schemas));
+        let plain = Decision::plain(from, to, clock, self.head.revision);
+        let decision = Decision { times, duplicates, conflicts, keys, unknown_schemas, ..plain };
+        self.head.record(decision.clone());
         self.head.keys_from = self.keys.first_seq().unwrap_or(to.seq);
         self.head.keys_expired_before = Some(self.keys.expired_before());
         Some(decision)
@@ -360,15 +378,6 @@ impl Sequencer {
     /// The log has confirmed that all it had acknowledged when the probe was made is before `end`.
     pub fn on_confirmed(&mut self, probe: Probe, end: u64) {
         self.confirmed = Some((probe, end));
-    }
-
-    fn record(&mut self, decision: Decision) {
-        // A full page is in the shared store by now, so the head starts the next.
-        if self.head.page.len() as u64 == PAGE_DECISIONS {
-            self.head.page.clear();
-        }
-        self.head.position = decision.to;
-        self.head.page.push(decision);
     }
 
     /// Ends the partition's silence if the chunk that ends at `to` has records or a notice, or is the first after an outage.

@@ -11,6 +11,7 @@ const SECOND: Micros = 1_000_000;
 const HOUR: Micros = 3600 * SECOND;
 const START: Micros = 1000 * HOUR;
 const RULES: Rules = Rules {
+    former_lateness: None,
     lateness: 2 * SECOND,
     ahead: 60 * SECOND,
     idle: 5 * SECOND,

@@ -1,4 +1,4 @@
-//! Handlers for `/v1/streams`: creating, showing and dropping streams, and ingesting their records.
+//! Handlers for `/v1/streams`: creating, altering, showing and dropping streams, and ingesting their records.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use firstlight_model::api::Column;
-use firstlight_model::stream::{Ingested, Micros, StreamDefinition, StreamId, StreamStatus};
+use firstlight_model::stream::{Alteration, Ingested, Micros, Resumed, StreamDefinition, StreamId, StreamStatus};
 use firstlight_node::api::{Appended, BatchLimits, StreamsApi};
 use futures::TryStreamExt;
 use serde::Deserialize;
@@ -64,6 +64,38 @@ pub(super) async fn create(
     body: Bytes,
 ) -> Result<Json<StreamStatus>, Refused> {
     Ok(Json(streams.create(&name, parse(&body)?).await?))
+}
+
+/// Adds columns to a stream, or changes its lateness or its retention. It replies once that is in force.
+#[utoipa::path(
+    patch,
+    path = "/v1/streams/{name}",
+    operation_id = "alter_stream",
+    request_body = Alteration,
+    params(("name" = String, Path)),
+    responses((status = OK, body = StreamStatus))
+)]
+pub(super) async fn alter(
+    State(streams): State<StreamsApi>,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Result<Json<StreamStatus>, Refused> {
+    Ok(Json(streams.alter(&name, &parse(&body)?).await?.ok_or_else(|| unknown(&name))?))
+}
+
+/// Lets a stream that has stopped go on, and says what it has lost.
+#[utoipa::path(
+    post,
+    path = "/v1/streams/{name}/resumption",
+    operation_id = "resume_stream",
+    params(("name" = String, Path)),
+    responses((status = OK, body = Resumed))
+)]
+pub(super) async fn resume(
+    State(streams): State<StreamsApi>,
+    Path(name): Path<String>,
+) -> Result<Json<Resumed>, Refused> {
+    Ok(Json(streams.resume(&name).await?.ok_or_else(|| unknown(&name))?))
 }
 
 /// Takes over a stream whose folder has been moved here from a cluster that lost its metadata store.

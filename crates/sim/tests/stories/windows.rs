@@ -10,7 +10,8 @@ use super::*;
 /// Sixty windows, one a second.
 fn live(seed: u64) -> Scenario {
     let windowing = Windowing::new(1_000_000, 1_000_000).expect("a second is a sound window");
-    let stream = SimStream { windowing, first: 0, disorder_micros: 500_000, lasts: seconds(60), stride: 100 };
+    let stream =
+        SimStream { windowing, first: 0, disorder_micros: 500_000, lasts: seconds(60), stride: 100, added_maps: 0 };
     Scenario { stream: Some(stream), maps: 8, chunks: 2400, map_time: seconds(1) / 100, ..Scenario::calm(seed) }
 }
 

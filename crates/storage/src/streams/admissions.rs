@@ -21,7 +21,7 @@ pub(super) type Admissions = std::collections::BTreeMap<u64, bool>;
 impl Stream {
     /// Records the local sequencer's verdict on a batch, for the request that appended it.
     pub fn note_admission(&self, partition: u32, offset: u64, admission: Admission) {
-        self.admissions[partition as usize].send_modify(|admissions| {
+        self.state_of(partition).admissions.send_modify(|admissions| {
             admissions.insert(offset, admission == Admission::Conflict);
             if admissions.len() > REMEMBERED_MAX {
                 admissions.pop_first();
@@ -32,7 +32,7 @@ impl Stream {
     /// Whether the batch at `offset` is a conflict, once this node has read it. That may never happen, so use a
     /// timeout.
     pub async fn is_conflict_as_read(&self, partition: u32, offset: u64) -> Option<bool> {
-        let mut admissions = self.admissions[partition as usize].subscribe();
+        let mut admissions = self.state_of(partition).admissions.subscribe();
         self.log(partition).wake_readers(offset);
         admissions.wait_for(|admissions| admissions.contains_key(&offset)).await.ok()?.get(&offset).copied()
     }

@@ -24,7 +24,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::log::MESSAGE_BYTES_MAX;
 use super::{Message, Stream, sparse};
 use crate::ipc::decompressed_bytes;
-use crate::tables::JsonColumns;
 
 const VERSION: u8 = 3;
 
@@ -56,7 +55,7 @@ pub(super) struct LoggedBatch {
     pub(super) arrival: Micros,
     pub(super) rejected: Vec<(Rejection, String)>,
     pub(super) unknown_keys: UnknownKeys,
-    /// They are [`sparse`] if they would otherwise take far more than a batch may.
+    /// They have the columns of the revision that parsed them, and are [`sparse`] if they would otherwise take far more than a batch may.
     pub(super) rows: RecordBatch,
 }
 
@@ -78,15 +77,15 @@ impl Stream {
             )));
         }
         let too_large = || Failure::Permanent("the batch is too large to log: send fewer lines at a time".to_owned());
-        let (mut columns, mut rejected) = (JsonColumns::new(&self.declared, self.time_column()), Vec::new());
+        let (mut columns, mut rejected) = (self.parser(), Vec::new());
         let mut start = 0;
         for (end, line) in memchr::memchr_iter(b'\n', lines).chain([lines.len()]).zip(1..) {
             let record = lines[std::mem::replace(&mut start, end + 1)..end].trim_ascii();
             if let Some(Err(why)) = (!record.is_empty()).then(|| columns.push(record)) {
                 rejected.push((Rejection { line, why }, String::from_utf8_lossy(record).into_owned()));
-                if rejected.len() > REJECTED_LINES_MAX {
-                    return Err(too_large());
-                }
+            }
+            if rejected.len() > REJECTED_LINES_MAX || columns.nested_bytes() > FIXED_BYTES_MAX {
+                return Err(too_large());
             }
         }
 

@@ -29,7 +29,7 @@ const BLOCK_TTL: Duration = Duration::from_secs(20);
 enum CacheKey {
     Chunk(StreamId, u32, u64),
     /// Some columns of a block of a table's file. One block holds many small chunks.
-    Block(BlockName, Vec<usize>),
+    Block(BlockName, Vec<String>),
 }
 
 #[derive(Clone)]
@@ -87,7 +87,9 @@ impl StreamCache {
         (table, block, columns): (&Table, BlockId, &[usize]),
         read: impl FnOnce() -> Result<Vec<RecordBatch>, Why>,
     ) -> Result<Arc<[RecordBatch]>, Why> {
-        let key = CacheKey::Block(table.block_name(block), columns.to_vec());
+        // A column's position depends on the stream's revision, and its name does not.
+        let names = columns.iter().map(|&column| table.schema().field(column).name().clone());
+        let key = CacheKey::Block(table.block_name(block), names.collect());
         if let Some(Cached::Block(batches, _)) = self.get(&key) {
             return Ok(batches);
         }

@@ -1,22 +1,25 @@
 //! Turns log messages into a chunk's rows.
 //!
-//! Invariant: the result depends only on the messages, the position before them, and the decision's clock. The
+//! Invariant: the result depends only on the messages, the position before them, and what their decision records. The
 //! sequencer and every replay use this code, so they produce the same rows.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, AsArray, Int32DictionaryArray, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType};
+use arrow::datatypes::{Field, FieldRef, Schema, TimestampMicrosecondType};
 use arrow::error::ArrowError;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use firstlight_model::Failure;
 use firstlight_model::stream::{
-    Arrival, Decision, EventTimes, MIN_TIME, Micros, Position, TIMING_COLUMN, Timing, UnknownKeys,
+    Arrival, Decision, EventTimes, MIN_TIME, MessageFormat, Micros, Position, TIMING_COLUMN, Timing, UnknownKeys,
 };
 
+use super::avro::{AvroMessages, without_header};
 use super::batch::LoggedBatch;
+use super::chunk_rows::{ChunkRows, REJECTED};
 use super::log::Stamp;
 use super::{Message, Stream, sparse};
 use crate::tables::{BATCH_ROWS, JsonColumns};
@@ -24,47 +27,6 @@ use crate::tables::{BATCH_ROWS, JsonColumns};
 /// A chunk ends with the message that takes it to this many rows, or to [`CHUNK_BYTES`].
 const CHUNK_ROWS: usize = 128 << 10;
 const CHUNK_BYTES: usize = 16 << 20;
-
-/// The columns of `NAME_rejected`. `line` is the record's number in its batch.
-pub(super) static REJECTED: LazyLock<SchemaRef> = LazyLock::new(|| {
-    let columns = [
-        ("arrived", DataType::Timestamp(TimeUnit::Microsecond, None)),
-        ("log_offset", DataType::Int64),
-        ("line", DataType::Int64),
-        ("record", DataType::Utf8),
-        ("why", DataType::Utf8),
-    ];
-    Arc::new(Schema::new(columns.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec()))
-});
-
-/// The decoded contents of a chunk.
-pub struct ChunkRows {
-    /// The records, in the stream's whole schema, with `_timing` dictionary-encoded. A batch may be [`sparse`].
-    batches: Vec<RecordBatch>,
-    pub(super) rejected: RecordBatch,
-    /// The memory that the rows take.
-    pub bytes: usize,
-    /// Whether the chunk reached its size limit, which is a sign of a backlog.
-    pub is_full: bool,
-    /// The records' keys that are no columns.
-    pub unknown_keys: UnknownKeys,
-}
-
-impl ChunkRows {
-    /// The records, a batch at a time.
-    pub(super) fn batches(&self) -> impl Iterator<Item = Result<RecordBatch, Failure>> {
-        self.batches.iter().cloned().flat_map(sparse::expanded).map(|batch| batch.map_err(unreadable))
-    }
-
-    pub(super) fn project(&self, columns: &[usize]) -> Result<Vec<RecordBatch>, Failure> {
-        let projected = self.batches.iter().map(|batch| batch.project(columns)).collect::<Result<Vec<_>, _>>();
-        projected.and_then(|batches| batches.into_iter().flat_map(sparse::expanded).collect()).map_err(unreadable)
-    }
-}
-
-fn unreadable(error: ArrowError) -> Failure {
-    Failure::Permanent(format!("cannot read a stream's chunk: {error}"))
-}
 
 /// How a chunk's records get their timings. Only a replay of an earlier build's decision uses any but the first.
 #[derive(Clone, Copy, PartialEq)]
@@ -85,11 +47,21 @@ struct Rejected {
     why: String,
 }
 
+/// What is known of a message of an existing topic, apart from its contents.
+#[derive(Clone, Copy)]
+struct Envelope {
+    offset: u64,
+    arrival: Arrival,
+    presumed_arrival: Micros,
+}
+
 /// Builds one chunk from consecutive messages.
 pub struct ChunkBuilder<'a> {
     stream: &'a Stream,
     /// For an external topic, which has one record in each message: the records that are not yet in a batch.
     records: JsonColumns,
+    /// If those are in Avro, the messages that have yet to be decoded.
+    avro: Option<AvroMessages<'a, Envelope>>,
     /// For our own topics: the logged batches that are waiting to be concatenated into one of a useful size.
     small: Vec<RecordBatch>,
     batches: Vec<RecordBatch>,
@@ -111,7 +83,8 @@ impl ChunkBuilder<'_> {
     pub fn new(stream: &Stream) -> ChunkBuilder<'_> {
         ChunkBuilder {
             stream,
-            records: JsonColumns::new(&stream.declared, stream.time_column()),
+            records: stream.parser(),
+            avro: (stream.definition().format == MessageFormat::Avro).then(|| AvroMessages::new(stream)),
             small: Vec::new(),
             batches: Vec::new(),
             messages: Vec::new(),
@@ -125,6 +98,13 @@ impl ChunkBuilder<'_> {
         }
     }
 
+    /// Starts the chunk of a `decision` again. `stream` must be at that decision's revision.
+    pub(super) fn replaying<'a>(stream: &'a Stream, decision: &Decision) -> ChunkBuilder<'a> {
+        let mut builder = ChunkBuilder::new(stream);
+        builder.avro.iter_mut().for_each(|avro| avro.replay_with(&decision.unknown_schemas));
+        builder
+    }
+
     /// A record that is dated too far ahead of its broker's timestamp is misdated, or its broker is slow. It moves the
     /// watermark only if it could have arrived at `time` instead. This holds for the messages that are pushed from now
     /// on. The rows do not depend on it.
@@ -134,22 +114,31 @@ impl ChunkBuilder<'_> {
 
     /// Whether the chunk should end here.
     pub fn is_full(&self) -> bool {
-        self.rows + self.rejected.len() >= CHUNK_ROWS || self.bytes >= CHUNK_BYTES
+        self.rows + self.rejected.len() >= CHUNK_ROWS
+            || self.bytes >= CHUNK_BYTES
+            || self.avro.as_ref().is_some_and(AvroMessages::is_full)
     }
 
     /// Adds the next message.
     pub fn push(&mut self, message: &Message) -> Result<(), Failure> {
-        let pushed = if self.stream.definition().topic.is_some() {
-            self.push_record(message);
-            Ok(())
-        } else {
-            self.push_batch(message)
+        let (stream, offset) = (self.stream, message.offset);
+        let damaged = |error| {
+            Failure::Permanent(format!(
+                "cannot read offset {offset} in the log of the stream {}: {error}",
+                stream.name()
+            ))
         };
-        let is_batch = self.rows - self.batched_rows >= BATCH_ROWS;
-        pushed.and_then(|()| if is_batch { self.end_batch() } else { Ok(()) }).map_err(|error| {
-            let (name, offset) = (self.stream.name(), message.offset);
-            Failure::Permanent(format!("cannot read offset {offset} in the log of the stream {name}: {error}"))
-        })
+        if stream.definition().topic.is_some() {
+            self.push_message(message)?;
+        // An empty message is a probe that `confirm_end` appended, and holds no records.
+        } else if !message.payload.is_empty() {
+            let batch = LoggedBatch::read(message.payload, stream).map_err(damaged)?;
+            if batch.rows.num_columns() > stream.logged.fields().len() {
+                return Err(stream.outdated());
+            }
+            self.push_batch(offset, batch).map_err(damaged)?;
+        }
+        if self.rows - self.batched_rows >= BATCH_ROWS { self.end_batch().map_err(damaged) } else { Ok(()) }
     }
 
     /// Notes among the rejected lines that the message at `offset` is lost.
@@ -198,16 +187,44 @@ impl ChunkBuilder<'_> {
         Failure::Permanent(format!("cannot build a chunk of the stream {}: {error}", self.stream.name()))
     }
 
-    fn push_record(&mut self, &Message { offset, stamp, payload }: &Message) {
-        let arrival = self.arrival_of(stamp);
-        self.bytes += payload.len().max(self.row_bytes);
-        match self.records.push(payload) {
-            Ok(()) => self.count(arrival, 1),
-            Err(why) => {
-                let record = String::from_utf8_lossy(payload).into_owned();
-                self.rejected.push(Rejected { arrival: arrival.latest, offset, line: 1, record, why });
+    fn push_message(&mut self, &Message { offset, stamp, payload }: &Message) -> Result<(), Failure> {
+        let envelope = Envelope { offset, arrival: self.arrival_of(stamp), presumed_arrival: self.presumed_arrival };
+        let Some(avro) = &mut self.avro else {
+            // Format 4 rejected JSON behind a schema registry's header, and a replay must agree.
+            let framed = without_header(payload).filter(|_| self.stream.revision() > 0);
+            self.push_record(envelope, framed.map_or(payload, |(_, json)| json));
+            return Ok(());
+        };
+        avro.push(envelope, payload)?;
+        if avro.has_batch() {
+            self.decode_avro();
+        }
+        Ok(())
+    }
+
+    fn decode_avro(&mut self) {
+        for (envelope, payload, json) in self.avro.as_mut().map(AvroMessages::decode).unwrap_or_default() {
+            match json {
+                Ok(json) => self.push_record(envelope, &json),
+                Err(why) => {
+                    self.bytes += payload.len();
+                    self.reject(envelope, BASE64_STANDARD.encode(payload), why);
+                }
             }
         }
+    }
+
+    fn push_record(&mut self, envelope: Envelope, json: &[u8]) {
+        let nested_bytes = self.records.nested_bytes();
+        match self.records.push(json) {
+            Ok(()) => self.count(envelope.arrival, 1, envelope.presumed_arrival),
+            Err(why) => self.reject(envelope, String::from_utf8_lossy(json).into_owned(), why),
+        }
+        self.bytes += json.len().max(self.row_bytes).max(self.records.nested_bytes() - nested_bytes);
+    }
+
+    fn reject(&mut self, Envelope { offset, arrival, .. }: Envelope, record: String, why: String) {
+        self.rejected.push(Rejected { arrival: arrival.latest, offset, line: 1, record, why });
     }
 
     /// The bounds on a message's arrival time that its Kafka timestamp gives.
@@ -226,15 +243,17 @@ impl ChunkBuilder<'_> {
         Arrival { earliest, latest: Micros::MAX }
     }
 
-    fn push_batch(&mut self, &Message { offset, payload, .. }: &Message) -> Result<(), ArrowError> {
-        // An empty message is a probe that `confirm_end` appended, and holds no records.
-        if payload.is_empty() {
-            return Ok(());
-        }
-        let LoggedBatch { arrival, rejected, unknown_keys, rows } = LoggedBatch::read(payload, self.stream)?;
-        if sparse::expanded_schema(&rows) != *self.stream.logged {
+    fn push_batch(&mut self, offset: u64, batch: LoggedBatch) -> Result<(), ArrowError> {
+        let LoggedBatch { arrival, rejected, unknown_keys, rows } = batch;
+        // A batch from an earlier revision has the first of the declared columns, and that of the unknown keys.
+        let (own, logged) = (sparse::expanded_schema(&rows), self.stream.logged.fields());
+        let is_earlier = |(last, declared): (&FieldRef, &[FieldRef])| {
+            Some(last) == logged.last() && logged.starts_with(declared) && declared.len() > self.stream.time_column()
+        };
+        if !own.fields().split_last().is_some_and(is_earlier) {
             return Err(ArrowError::SchemaError("its columns are not the stream's".to_owned()));
         }
+        let rows = if own.fields() == logged { rows } else { sparse::select(&rows, logged)? };
         self.unknown_keys.merge(&unknown_keys);
         for (rejection, record) in rejected {
             self.bytes += record.len() + rejection.why.len();
@@ -243,24 +262,25 @@ impl ChunkBuilder<'_> {
         if sparse::is_sparse(&rows) {
             self.end_batch()?;
             self.bytes += rows.num_rows() * self.row_bytes;
-            self.count(Arrival::at(arrival), rows.num_rows());
+            self.count(Arrival::at(arrival), rows.num_rows(), self.presumed_arrival);
             self.batches.push(rows);
             self.batched_rows = self.rows;
         } else if rows.num_rows() > 0 {
             let slices = rows.columns().iter().map(|column| column.to_data().get_slice_memory_size());
             self.bytes += slices.sum::<Result<usize, _>>()?;
-            self.count(Arrival::at(arrival), rows.num_rows());
+            self.count(Arrival::at(arrival), rows.num_rows(), self.presumed_arrival);
             self.small.push(rows);
         }
         Ok(())
     }
 
-    fn count(&mut self, arrival: Arrival, rows: usize) {
-        self.messages.push((arrival, rows, self.presumed_arrival));
+    fn count(&mut self, arrival: Arrival, rows: usize, presumed_arrival: Micros) {
+        self.messages.push((arrival, rows, presumed_arrival));
         self.rows += rows;
     }
 
     fn end_batch(&mut self) -> Result<(), ArrowError> {
+        self.decode_avro();
         let logged = &self.stream.logged;
         if self.records.rows() > 0 {
             self.unknown_keys.merge(self.records.unknown_keys());
@@ -330,6 +350,7 @@ impl ChunkBuilder<'_> {
         let rejected = RecordBatch::try_new(REJECTED.clone(), columns)?;
         let bytes = batches.iter().chain([&rejected]).map(RecordBatch::get_array_memory_size).sum();
         let unknown_keys = self.unknown_keys.clone();
-        Ok((ChunkRows { batches, rejected, bytes, is_full: self.is_full(), unknown_keys }, on_time))
+        let unknown_schemas = self.avro.as_ref().map(AvroMessages::unknown_schemas).unwrap_or_default();
+        Ok((ChunkRows { batches, rejected, bytes, is_full: self.is_full(), unknown_keys, unknown_schemas }, on_time))
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use firstlight_model::stream::{Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position, StreamId};
+use firstlight_model::stream::{Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position, Revision, StreamId};
 use firstlight_model::{Cut, Failure, vital};
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -37,8 +37,11 @@ const SEARCHED_AT_ONCE: usize = 64;
 pub struct SequencingProgress {
     /// The position after the last decision.
     pub position: Position,
-    /// Why the partition has halted for good, if it has.
+    /// Why the partition has halted, if it has.
     pub halted: Option<String>,
+    /// How many partitions the stream had at that position, or zero if the head does not say.
+    pub partitions: u32,
+    revision: Revision,
 }
 
 /// This node's cached view of a partition's head.
@@ -57,7 +60,12 @@ pub(super) struct PartitionView {
 impl Default for PartitionView {
     fn default() -> PartitionView {
         PartitionView {
-            progress: watch::Sender::new(SequencingProgress { position: Position::start(0), halted: None }),
+            progress: watch::Sender::new(SequencingProgress {
+                position: Position::start(0),
+                halted: None,
+                partitions: 0,
+                revision: 0,
+            }),
             page: Mutex::default(),
             stored_here: Mutex::default(),
             is_polled: AtomicBool::new(false),
@@ -72,11 +80,12 @@ impl PartitionView {
     /// Updates the view from `head`, unless that is older than what is known. Reads can finish out of order.
     fn learn(&self, head: &Head) {
         self.progress.send_if_modified(|known| {
-            let is_newer = (head.position.seq, head.halted.is_some()) > (known.position.seq, known.halted.is_some());
+            let is_newer = (head.revision, head.position.seq, head.halted.is_some(), head.partitions)
+                > (known.revision, known.position.seq, known.halted.is_some(), known.partitions);
             if is_newer {
                 self.page.lock().clone_from(&head.page);
-                known.position = head.position;
-                known.halted = known.halted.take().or(head.halted.clone());
+                let Head { position, partitions, revision, .. } = *head;
+                *known = SequencingProgress { position, halted: head.halted.clone(), partitions, revision };
             }
             is_newer
         });
@@ -89,7 +98,7 @@ impl Stream {
     ///
     /// The first value may be long out of date, but no value is ever ahead of what is stored.
     pub fn watch(self: &Arc<Self>, partition: u32) -> watch::Receiver<SequencingProgress> {
-        let view = &self.views[partition as usize];
+        let view = &self.state_of(partition).view;
         let receiver = view.progress.subscribe();
         if !view.is_polled.swap(true, SeqCst) {
             self.stores.runtime.spawn(vital::task("the watch on a stream", self.clone().poll(partition)));
@@ -100,14 +109,16 @@ impl Stream {
     /// Why a partition has halted, if it has. Callers share reads, so a halt on another node may take half a second to
     /// show.
     pub async fn halted(&self, partition: u32) -> Result<Option<String>, Failure> {
-        let view = &self.views[partition as usize];
+        let view = &self.state_of(partition).view;
         view.halt_check.get(LEASE, async { self.head(partition).await.map(drop) }).await?;
         Ok(view.progress.borrow().halted.clone())
     }
 
     /// Each partition's current position.
     pub async fn positions(&self) -> Result<Vec<Position>, Failure> {
-        Ok(self.heads().await?.into_iter().map(|head| head.map_or(Position::start(0), |head| head.position)).collect())
+        let position =
+            |(partition, head): (u32, Option<Head>)| head.map_or(self.first_position(partition), |it| it.position);
+        Ok((0..).zip(self.heads().await?).map(position).collect())
     }
 
     /// The decisions in `seqs`, up to the end of the first one's page. Empty only if the first has not been made yet.
@@ -115,7 +126,7 @@ impl Stream {
         let wanted = |page: &[Decision]| -> Vec<Decision> {
             page.iter().filter(|decision| seqs.contains(&decision.from.seq)).cloned().collect()
         };
-        let view = &self.views[partition as usize];
+        let view = &self.state_of(partition).view;
         // The cached head may be too old to hold the first decision.
         if view.progress.borrow().position.seq <= seqs.start {
             self.head(partition).await?;
@@ -179,7 +190,10 @@ impl Stream {
     /// Each partition's head, unless it has not had a sequencer yet.
     pub async fn heads(&self) -> Result<Vec<Option<Head>>, Failure> {
         let listing = self.stores.meta.list(&heads_prefix(self.id())).await?;
-        let head = |partition| listing.get(&self.head_key(partition)).map(|stored| decode(&stored.value)).transpose();
+        let head = |partition| {
+            let head = listing.get(&self.head_key(partition)).map(|stored| decode(&stored.value)).transpose()?;
+            Ok(head.inspect(|head| self.state_of(partition).view.learn(head)))
+        };
         (0..self.partitions()).map(head).collect()
     }
 
@@ -187,7 +201,7 @@ impl Stream {
     pub async fn head(&self, partition: u32) -> Result<Option<(Head, Version)>, Failure> {
         let Some(stored) = self.stores.meta.get(&self.head_key(partition)).await? else { return Ok(None) };
         let head = decode(&stored.value)?;
-        self.views[partition as usize].learn(&head);
+        self.state_of(partition).view.learn(&head);
         Ok(Some((head, stored.version)))
     }
 
@@ -204,7 +218,7 @@ impl Stream {
         if let Some(rows) = rows {
             self.stores.cache.keep_chunk(self.id(), partition, head.position.seq - 1, Arc::new(rows));
         }
-        let view = &self.views[partition as usize];
+        let view = &self.state_of(partition).view;
         *view.stored_here.lock() = Some(Instant::now());
         view.learn(head);
         // The next head will drop this page, so it must be in the shared store first.
@@ -246,8 +260,11 @@ impl Stream {
 
     /// Tells this node's watchers that the stream has ended.
     pub(super) fn halt(&self, why: &Failure) {
-        for view in &self.views {
-            view.progress.send_modify(|known| known.halted = Some(why.to_string()));
+        for partition in 0..self.partitions() {
+            let end = |known: &mut SequencingProgress| {
+                (known.halted, known.revision) = (Some(why.to_string()), Revision::MAX)
+            };
+            self.state_of(partition).view.progress.send_modify(end);
         }
     }
 
@@ -256,7 +273,7 @@ impl Stream {
     }
 
     async fn poll(self: Arc<Self>, partition: u32) {
-        let view = &self.views[partition as usize];
+        let view = &self.state_of(partition).view;
         loop {
             if view.stored_here.lock().is_none_or(|stored| stored.elapsed() > LOCAL_SEQUENCER_TIMEOUT) {
                 // While the store is unreachable, the last value stays.

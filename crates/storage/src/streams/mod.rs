@@ -1,7 +1,7 @@
 //! Streams: their logs, their sequencers' decisions, and their tables.
 //!
 //! ```text
-//! metadata   streams/NAME                the definition, or nothing while it is only reserved
+//! metadata   streams/NAME                the definition, or nothing while it is reserved   (`entry`)
 //!            heads/ID/PARTITION          the latest decisions, and the fence          (`decisions`)
 //!            manifests/ID/PARTITION      which files hold the chunks so far           (`table`)
 //!            pins/ID                     which decisions queries still need           (`pins`)
@@ -23,14 +23,20 @@
 //! read began. A drop does not return, and no new stream takes a name, until all earlier leases have expired.
 
 mod admissions;
+mod altering;
+mod avro;
 mod batch;
 mod cache;
 mod chunk;
+mod chunk_rows;
 mod decisions;
+mod entry;
 mod log;
 mod pins;
 mod recovery;
 mod remnant;
+mod replay;
+mod resuming;
 mod salvage;
 mod shared_read;
 mod sparse;
@@ -38,6 +44,7 @@ mod stream;
 mod table;
 #[cfg(test)]
 mod tests;
+mod topic;
 mod window_numbers;
 
 use std::collections::HashMap;
@@ -47,24 +54,28 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stored::{decode, encode};
-use firstlight_model::stream::{Micros, StreamDefinition, StreamId};
+use firstlight_model::stream::{Micros, PARTITIONS_MAX, StreamDefinition, StreamId};
 use parking_lot::Mutex;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::batch::Batch;
 use self::cache::StreamCache;
-pub use self::chunk::{ChunkBuilder, ChunkRows};
+pub use self::chunk::ChunkBuilder;
+pub use self::chunk_rows::ChunkRows;
 pub use self::decisions::SequencingProgress;
-use self::log::{Description, Topic};
+use self::entry::StreamEntry;
+use self::log::Description;
 pub use self::log::{Log, Logs, Message, Reader, Stamp};
 pub use self::pins::Start;
+pub use self::replay::{ReaderBackoff, Replay};
 pub use self::salvage::Salvage;
 use self::shared_read::SharedRead;
-pub use self::stream::{ReaderBackoff, Replay, Stream};
+pub use self::stream::Stream;
 pub use self::table::{StreamTable, TableSnapshot, TableWriter};
+pub use self::topic::TopicChange;
 use crate::meta::{self, Generation, Listing, MetaStore, Put, Snapshot, Version};
 use crate::shared::SharedStore;
 
@@ -80,31 +91,6 @@ const LEASE: Duration = Duration::from_millis(500);
 const LEASE_EXPIRY: Duration = Duration::from_millis(625);
 
 const USUAL_PARTITIONS: u32 = 4;
-const PARTITIONS_MAX: u32 = 256;
-
-/// A stream's entry in the metadata store, written when it is created.
-#[derive(Clone, Serialize, Deserialize)]
-struct StreamEntry {
-    id: StreamId,
-    name: String,
-    definition: StreamDefinition,
-    /// An existing topic's producers are trusted until this time.
-    created: Micros,
-    /// Kafka's id for the topic, which a recreated topic of the same name would not share.
-    topic_id: Option<u128>,
-    partitions: u32,
-    warnings: Vec<String>,
-}
-
-impl StreamEntry {
-    fn topic(&self) -> Topic {
-        let external = self.definition.topic.clone();
-        Topic {
-            is_user_code: external.is_some(),
-            name: external.unwrap_or(format!("firstlight.{}.{}", self.name, self.id)),
-        }
-    }
-}
 
 /// The stores and caches that all of a node's streams share.
 struct Stores {
@@ -148,9 +134,9 @@ impl Streams {
     ) -> Result<Arc<Stream>, Failure> {
         loop {
             match self.named(name).await? {
-                Some(stream) if stream.definition() == &definition => return Ok(stream),
+                Some(stream) if stream.entry.has_had(&definition) => return Ok(stream),
                 Some(_) => {
-                    let advice = "choose another name, or run `firstlight stream drop` first";
+                    let advice = "change it with `firstlight stream alter`, choose another name, or run `firstlight stream drop` first";
                     return Err(Failure::Permanent(format!("the stream {name} exists, and differs: {advice}")));
                 }
                 None => {
@@ -186,7 +172,7 @@ impl Streams {
         Ok(None)
     }
 
-    /// The stream that has this id, unless it has been dropped.
+    /// The stream that has this id, unless it has been dropped. It may have been altered since this node last looked.
     pub async fn get(&self, id: StreamId) -> Result<Arc<Stream>, Failure> {
         if let Some(stream) = self.open.lock().get(&id) {
             return Ok(stream.clone());
@@ -306,6 +292,8 @@ impl Streams {
         created: Micros,
     ) -> Result<Option<(StreamEntry, Version)>, Failure> {
         let logs = self.logs()?.backend();
+        definition.check().map_err(|why| Failure::Permanent(why.to_owned()))?;
+        avro::check_usable(&definition, logs.registry()).await?;
         let (Description { id: topic_id, partitions }, warnings) = match &definition.topic {
             Some(topic) => logs.inspect(topic).await.map(|found| (found.description, found.warnings))?,
             None => {
@@ -315,10 +303,10 @@ impl Streams {
         if !(1..=PARTITIONS_MAX).contains(&partitions) {
             return Err(Failure::Permanent(format!("a stream has 1 to {PARTITIONS_MAX} partitions, not {partitions}")));
         }
-        let id = StreamId(rand::random());
-        let mut entry = StreamEntry { id, name: name.to_owned(), definition, created, topic_id, partitions, warnings };
+        let mut entry = StreamEntry { topic_id, warnings, ..StreamEntry::new(name, definition, created, partitions) };
         // Opening validates the definition, before anything is stored.
         let mut stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
+        entry.starts = stream.find_starts().await?;
         let Some(reservation) = self.reserve(name).await? else { return Ok(None) };
         // If this creation dies from here on, the tombstone gets its topic and files purged.
         self.write_tombstone(&entry).await?;
@@ -350,14 +338,15 @@ impl Streams {
             .map(drop)
     }
 
+    /// The stream at the revision of `entry`, or at a later one that this node has seen.
     fn open(&self, entry: StreamEntry) -> Result<Arc<Stream>, Failure> {
         let mut open = self.open.lock();
-        if let Some(stream) = open.get(&entry.id) {
-            return Ok(stream.clone());
-        }
-        let stream = Arc::new(Stream::open(entry, self.stores.clone(), self.logs()?)?);
-        open.insert(stream.id(), stream.clone());
-        Ok(stream)
+        let stream = match open.get(&entry.id) {
+            Some(known) if known.revision() >= entry.revision => return Ok(known.clone()),
+            Some(known) => known.revised(entry)?,
+            None => Stream::open(entry, self.stores.clone(), self.logs()?)?,
+        };
+        Ok(open.entry(stream.id()).insert_entry(Arc::new(stream)).get().clone())
     }
 
     fn logs(&self) -> Result<&Logs, Failure> {

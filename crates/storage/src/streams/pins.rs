@@ -5,9 +5,10 @@
 //! accepted only at or above the floor.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use firstlight_model::stream::{Decision, MIN_TIME, Micros, PAGE_DECISIONS, Position, StreamId, micros};
-use firstlight_model::{Failure, JobId};
+use firstlight_model::{Failure, JobId, stored};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -16,12 +17,30 @@ use super::{Stream, decode, encode, update};
 /// The most pages that one call deletes.
 const PAGES_AT_ONCE: u64 = 1024;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Pins {
     /// By partition, the first decision that is kept. It is always the first of a page.
     floors: Vec<u64>,
     /// By job and partition, the first decision that the job needs.
     held: BTreeMap<JobId, Vec<u64>>,
+    /// By partition, the first decision whose rows the table's retention has left.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    retained: Vec<u64>,
+}
+
+impl Pins {
+    /// Adds the partitions that the stream has gained. Every job needs all of those.
+    fn widen_to(&mut self, partitions: u32) {
+        let partitions = self.floors.len().max(partitions as usize);
+        for seqs in [&mut self.floors, &mut self.retained].into_iter().chain(self.held.values_mut()) {
+            seqs.resize(seqs.len().max(partitions), 0);
+        }
+    }
+
+    /// The first decision of a partition that any job needs, unless that is after `wanted`.
+    fn first_held(&self, at: usize, wanted: u64) -> u64 {
+        self.held.values().map(|seqs| seqs[at]).fold(wanted, u64::min)
+    }
 }
 
 /// Where a continuous query starts to read.
@@ -39,9 +58,14 @@ impl Stream {
     pub async fn pin_from(&self, holder: JobId, time: Micros) -> Result<Start, Failure> {
         // Pin all that is left while searching, but never lower an existing pin: a query that was submitted twice may
         // be running already.
-        let floors =
-            self.change_pins(|pins| Ok(pins.held.entry(holder).or_insert(pins.floors.clone()).clone())).await?;
-        let searches = (0..).zip(floors).map(|(partition, floor)| {
+        let hold = |pins: &mut Pins| {
+            let floors =
+                pins.floors.iter().zip(&pins.retained).map(|(&floor, &retained)| floor.max(retained)).collect();
+            Ok(pins.held.entry(holder).or_insert(floors).clone())
+        };
+        let (floors, heads) = (self.change_pins(hold).await?, self.heads().await?);
+        let searches = (0..).zip(floors).zip(heads).map(|((partition, floor), head)| {
+            let floor = floor.max(head.map_or(0, |head| head.unbroken_from));
             self.search(partition, floor, move |decision| decision.to.greatest >= time.max(MIN_TIME + 1))
         });
         let positions = try_join_all(searches).await?;
@@ -75,21 +99,24 @@ impl Stream {
     /// Deletes the decisions before `table_seq`, which are in the table, if they are older than the stream's history,
     /// hold no idempotency key that is still remembered, and are not pinned.
     pub async fn forget(&self, partition: u32, table_seq: u64, now: Micros) -> Result<(), Failure> {
-        let needed = self.head(partition).await?.map_or(0, |(head, _)| head.keys_from.min(table_seq));
-        let (at, horizon) = (partition as usize, now.saturating_sub(micros(self.definition().history)));
+        let Some((head, _)) = self.head(partition).await? else { return Ok(()) };
+        let needed = head.keys_from.min(table_seq);
+        let history = self.definition().history.min(self.definition().retention.unwrap_or(Duration::MAX));
+        let (at, horizon) = (partition as usize, now.saturating_sub(micros(history)));
         let floor = self.pins().await?.floors[at];
-        let first = self.decisions(partition, floor..floor + 1).await?.pop();
-        if first.is_none_or(|first| first.clock > horizon) {
+        // The pages before a break may be lost.
+        let first = floor.max(head.unbroken_from);
+        if self.decisions(partition, first..first + 1).await?.pop().is_none_or(|first| first.clock > horizon) {
             return Ok(());
         }
-        let expired = self.search(partition, floor, |decision| decision.clock > horizon).await?.seq;
+        let expired = self.search(partition, first, |decision| decision.clock > horizon).await?.seq;
         // The page that holds the last decision stays, so that a search always finds a position.
         let wanted = expired.min(needed).saturating_sub(1).min(floor + PAGES_AT_ONCE * PAGE_DECISIONS);
         if wanted < floor + PAGE_DECISIONS {
             return Ok(());
         }
         let raise = |pins: &mut Pins| {
-            let allowed = pins.held.values().map(|seqs| seqs[at]).fold(wanted, u64::min);
+            let allowed = pins.first_held(at, wanted);
             pins.floors[at] = pins.floors[at].max(allowed - allowed % PAGE_DECISIONS);
             Ok(pins.floors[at])
         };
@@ -99,6 +126,23 @@ impl Stream {
         Ok(())
     }
 
+    /// Bars new queries from a partition's first `rows`, as far as no running one needs them. Returns how many that is.
+    pub(super) async fn release_rows(&self, partition: u32, rows: u64) -> Result<u64, Failure> {
+        let (at, pins) = (partition as usize, self.pins().await?);
+        let unbroken_from = self.head(partition).await?.map_or(0, |(head, _)| head.unbroken_from);
+        let floor = pins.floors[at].max(pins.retained[at]).max(unbroken_from);
+        let wanted = self.search(partition, floor, |decision| decision.from.counts.rows() >= rows).await?;
+        let raise = |pins: &mut Pins| {
+            pins.retained[at] = pins.retained[at].max(pins.first_held(at, wanted.seq));
+            Ok(pins.retained[at])
+        };
+        let retained = self.change_pins(raise).await?;
+        if retained >= wanted.seq {
+            return Ok(rows);
+        }
+        Ok(self.decisions(partition, retained..retained + 1).await?.pop().map_or(0, |it| it.from.counts.rows()))
+    }
+
     /// Binary search for the position before the first decision from `floor` on that `is_past`, or else after the last.
     async fn search(
         &self,
@@ -106,7 +150,7 @@ impl Stream {
         floor: u64,
         is_past: impl Fn(&Decision) -> bool,
     ) -> Result<Position, Failure> {
-        let mut found = self.head(partition).await?.map_or(Position::start(0), |(head, _)| head.position);
+        let mut found = self.head(partition).await?.map_or(self.first_position(partition), |(head, _)| head.position);
         let mut low = floor;
         while low < found.seq {
             let middle = low.midpoint(found.seq);
@@ -120,21 +164,24 @@ impl Stream {
 
     /// Records how far back a recovered stream's decisions go, unless an earlier try has.
     pub(super) async fn restore_floors(&self, floors: Vec<u64>) -> Result<(), Failure> {
-        let pins = Pins { floors, held: BTreeMap::new() };
+        let pins = Pins { floors, ..Pins::default() };
         self.stores.meta.put_if(&key_of(self.id()), None, encode(&pins)).await.map(drop)
     }
 
     async fn pins(&self) -> Result<Pins, Failure> {
         let stored = self.stores.meta.get(&key_of(self.id())).await?;
-        stored.map_or_else(|| Ok(self.no_pins()), |stored| decode(&stored.value))
+        let mut pins = stored.map_or_else(|| Ok(Pins::default()), |stored| decode(&stored.value))?;
+        pins.widen_to(self.partitions());
+        Ok(pins)
     }
 
     async fn change_pins<T>(&self, mut change: impl FnMut(&mut Pins) -> Result<T, Failure>) -> Result<T, Failure> {
-        update(&self.stores.meta, &key_of(self.id()), |pins| change(pins.get_or_insert_with(|| self.no_pins()))).await
-    }
-
-    fn no_pins(&self) -> Pins {
-        Pins { floors: vec![0; self.partitions() as usize], held: BTreeMap::new() }
+        let change = |pins: &mut Option<Pins>| {
+            let pins = pins.get_or_insert_default();
+            pins.widen_to(self.partitions());
+            change(pins)
+        };
+        update(&self.stores.meta, &key_of(self.id()), change).await
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! streams/ID/NAME.definition                 the stream's entry
+//! streams/ID/revisions/REVISION              each of its revisions, of which the last counts
 //! streams/ID/checkpoints/PARTITION/SERIAL    a manifest, and the head as it was just before that was written
 //! ```
 //!
@@ -50,7 +51,10 @@ impl Streams {
                 let taken = format!("another stream has the name {name}: run `firstlight stream drop` first");
                 return if stream.id() == id { Ok(stream) } else { Err(Failure::Permanent(taken)) };
             }
-            let entry: StreamEntry = self.read_moved(&definition_key(id, name)).await?;
+            let mut entry: StreamEntry = self.read_moved(&definition_key(id, name)).await?;
+            if let Some(latest) = store.list(&revisions_prefix(id)).await?.into_iter().max() {
+                entry = self.read_moved(&latest).await?;
+            }
             let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
             // The reservation comes before the check, since a purge revokes it before it deletes anything.
             let Some(reservation) = self.reserve(name).await? else { continue };
@@ -94,7 +98,7 @@ impl Streams {
         let prefix = checkpoints_prefix(stream.id(), partition);
         match keys.iter().filter(|key| key.starts_with(&prefix)).max() {
             Some(key) => self.read_moved(key).await,
-            None if first_offset == 0 => Ok(Checkpoint::default()),
+            None if first_offset <= stream.first_position(partition).offset => Ok(Checkpoint::default()),
             None => Err(self.not_moved(&prefix)),
         }
     }
@@ -135,7 +139,12 @@ impl Streams {
 
 impl Stream {
     pub(super) async fn store_definition(&self) -> Result<(), Failure> {
-        self.stores.store.put(&definition_key(self.id(), self.name()), encode(&self.entry)).await
+        let (store, entry) = (&self.stores.store, encode(&self.entry));
+        // Each revision has a key of its own too, so that a writer with an earlier one cannot undo it.
+        if self.revision() > 0 {
+            store.put(&format!("{}{:010}", revisions_prefix(self.id()), self.revision()), entry.clone()).await?;
+        }
+        store.put(&definition_key(self.id(), self.name()), entry).await
     }
 
     pub(super) fn checkpoint_key(&self, partition: u32, serial: u64) -> String {
@@ -170,6 +179,10 @@ impl Stream {
 
 fn definition_key(id: StreamId, name: &str) -> String {
     format!("streams/{id}/{name}.definition")
+}
+
+fn revisions_prefix(id: StreamId) -> String {
+    format!("streams/{id}/revisions/")
 }
 
 fn checkpoints_prefix(id: StreamId, partition: u32) -> String {

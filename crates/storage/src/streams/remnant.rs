@@ -29,7 +29,7 @@ impl Stream {
             Ok(Some(tabled)) => tabled,
             Err(failure) => return Err(failure),
         };
-        Ok(is_subsequence(&self.declared, &rows.project(&columns)?, &tabled).unwrap_or(false))
+        Ok(is_subsequence(&self.declared, &rows.project(self, &columns)?, &tabled).unwrap_or(false))
     }
 }
 

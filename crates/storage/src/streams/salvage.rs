@@ -1,6 +1,6 @@
 //! Reads what is left in the log of a partition that has halted, so that its whole batches still reach the table.
 //!
-//! Windows stay stopped, since they would lack the lost records. Each loss is noted in `NAME_rejected`.
+//! Windows stay stopped until the stream is resumed, since they would lack the lost records. Each loss is noted in `NAME_rejected`.
 //!
 //! Invariant: a batch that the sequencer left out, or would have, is left out here too.
 
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Head, Micros, PAGE_DECISIONS, Position};
+use firstlight_model::stream::{BatchId, Head, Micros, PAGE_DECISIONS, Position};
 
 use super::{ChunkBuilder, ChunkRows, Stream};
 
@@ -28,6 +28,8 @@ pub struct Salvage {
     decided: Vec<Range<u64>>,
     duplicates: HashSet<u64>,
     keys: HashSet<u128>,
+    /// The batches that it has taken, and whose senders may send them again.
+    taken: Vec<BatchId>,
 }
 
 impl Salvage {
@@ -48,6 +50,7 @@ impl Salvage {
             decided: untabled().map(|decision| decision.from.offset..decision.to.offset).collect(),
             duplicates: untabled().flat_map(|decision| &decision.duplicates).copied().collect(),
             keys: decisions.iter().flat_map(|decision| &decision.keys).map(|batch| batch.key).collect(),
+            taken: Vec::new(),
             stream,
             partition,
         })
@@ -55,9 +58,28 @@ impl Salvage {
 
     /// The next rows, and the offset after them. `None` if the log has no more for now.
     pub fn next(&mut self, clock: Micros) -> Result<Option<(ChunkRows, u64)>, Failure> {
-        let Salvage { stream, partition, tabled_offset, position, decided, duplicates, keys } = self;
+        self.next_before(u64::MAX, clock)
+    }
+
+    /// The position after the messages before `end`, and the batches among them that have their senders' keys.
+    pub(super) fn count_until(mut self, end: u64, clock: Micros) -> Result<(Position, Vec<BatchId>), Failure> {
+        let mut reached = self.position.offset;
+        while self.next_before(end, clock)?.is_some() {
+            if std::mem::replace(&mut reached, self.position.offset) == self.position.offset {
+                return Err(Failure::Transient(format!(
+                    "the log of the stream {} does not answer",
+                    self.stream.name()
+                )));
+            }
+        }
+        Ok((self.position, self.taken))
+    }
+
+    fn next_before(&mut self, limit: u64, clock: Micros) -> Result<Option<(ChunkRows, u64)>, Failure> {
+        let Salvage { stream, partition, tabled_offset, position, decided, duplicates, keys, taken } = self;
         let (log, mut builder) = (stream.log(*partition), ChunkBuilder::new(stream));
         let (first, end) = stream.stores.runtime.block_on(log.bounds())?;
+        let end = end.min(limit);
         if position.offset >= end {
             return Ok(None);
         }
@@ -66,11 +88,12 @@ impl Salvage {
             let is_new_key = stream.key_of(&message).is_none_or(|(batch, _)| keys.insert(batch.key));
             let is_decided = decided.iter().any(|offsets| offsets.contains(&message.offset));
             let counts = if is_decided { !duplicates.contains(&message.offset) } else { is_new_key };
-            if counts
-                && message.offset >= *tabled_offset
-                && let Err(failure) = builder.push(&message)
-            {
-                builder.note_loss(message.offset, failure.to_string());
+            if counts && message.offset >= *tabled_offset {
+                match builder.push(&message) {
+                    Ok(()) => taken.extend(stream.key_of(&message).filter(|_| message.awaits_verdict()).map(|it| it.0)),
+                    Err(Failure::Permanent(why)) => builder.note_loss(message.offset, why),
+                    Err(failure) => return Err(failure),
+                }
             }
             next = message.offset + 1;
             Ok(!builder.is_full())

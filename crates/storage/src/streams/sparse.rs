@@ -5,16 +5,22 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int32Array, RecordBatch, RecordBatchOptions, RunArray, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Int32Array, RecordBatch, RecordBatchOptions, RunArray, UInt32Array, new_null_array,
+};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Schema};
 use arrow::error::ArrowError;
+
+use crate::tables::cells_of;
 
 const SLICE_BYTES: usize = 16 << 20;
 
 /// What a row takes while it is parsed, apart from its text, whether or not it has any values.
 pub(super) fn row_bytes(schema: &Schema) -> usize {
-    let width = |field: &FieldRef| field.data_type().primitive_width().unwrap_or(0).max(size_of::<i64>());
+    let width = |field: &FieldRef| {
+        field.data_type().primitive_width().unwrap_or(0).max(size_of::<i64>()) * cells_of(field.data_type())
+    };
     schema.fields().iter().map(width).sum::<usize>().max(1)
 }
 
@@ -65,6 +71,20 @@ pub(super) fn expanded(batch: RecordBatch) -> Box<dyn Iterator<Item = Result<Rec
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
     }))
+}
+
+/// The batch with these columns, found by name. One that it lacks is null, and takes no room if the batch is sparse.
+pub(super) fn select(batch: &RecordBatch, fields: &[FieldRef]) -> Result<RecordBatch, ArrowError> {
+    let rows = batch.num_rows();
+    let column = |field: &FieldRef| match batch.column_by_name(field.name()) {
+        Some(column) => Ok(column.clone()),
+        None if is_sparse(batch) && rows > 0 => {
+            let nulls = RunArray::try_new(&Int32Array::from(vec![rows as i32]), &new_null_array(field.data_type(), 1))?;
+            Ok(Arc::new(nulls) as ArrayRef)
+        }
+        None => Ok(new_null_array(field.data_type(), rows)),
+    };
+    with_columns(&Schema::new(fields), fields.iter().map(column).collect::<Result<_, ArrowError>>()?)
 }
 
 /// Makes one run of each value, and one of each sequence of nulls.

@@ -69,15 +69,9 @@ impl StreamFixture {
         let offset = reader.read(deadline, u64::MAX, &mut |message| builder.push(&message).map(|()| false)).unwrap();
         let (rows, judged, times) = builder.finish(from, clock).unwrap();
         let to = Position { seq: seq + 1, offset, watermark: judged.greatest - SECOND, ..judged };
-        let decision = Decision {
-            from,
-            to,
-            times: times.span(),
-            clock,
-            duplicates: Vec::new(),
-            conflicts: Vec::new(),
-            keys: vec![BatchId { key: seq.into(), body: seq }],
-        };
+        let keys = vec![BatchId { key: seq.into(), body: seq }];
+        let decision =
+            Decision { times: times.span(), keys, ..Decision::plain(from, to, clock, self.stream.revision()) };
         self.decisions.push(decision.clone());
         let page = self.decisions[(seq - seq % PAGE_DECISIONS) as usize..].to_vec();
         self.head = Head { position: to, page, keys_from: to.seq, ..self.head.clone() };

@@ -73,5 +73,5 @@ pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_se
 pub use self::snapshot::Table;
 pub use self::source::{Occasion, Snapshot, SnapshotSource, SourceState, source_of};
 pub use self::statistics::ColumnStatistics;
-pub(crate) use self::text::JsonColumns;
-pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};
+pub(crate) use self::text::{JsonColumns, cells_of};
+pub use self::types::{TIMESTAMP, parse_nested_schema, parse_schema, sql_type_name};

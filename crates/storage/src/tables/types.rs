@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use firstlight_model::Failure;
-use sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
-use sqlparser::dialect::GenericDialect;
+use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
+use sqlparser::dialect::{Dialect, DuckDbDialect, GenericDialect};
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
@@ -16,6 +17,9 @@ pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None)
 
 /// What `TIMESTAMP_NS` means in a schema.
 pub const TIMESTAMP_NS: DataType = DataType::Timestamp(TimeUnit::Nanosecond, None);
+
+/// How deeply a declared type may be nested.
+const DEPTH_MAX: usize = 8;
 
 /// The SQL name of a type. Physical encodings, such as dictionaries, do not affect it.
 pub fn sql_type_name(data_type: &DataType) -> String {
@@ -60,13 +64,25 @@ pub fn sql_type_name(data_type: &DataType) -> String {
 
 /// Parses `col TYPE, ...`. Names keep their case, and every column is nullable.
 pub fn parse_schema(text: &str) -> Result<Schema, Failure> {
+    parse_schema_with(text, parse_columns)
+}
+
+/// Like [`parse_schema`], but a column may also be a `STRUCT(name TYPE, ...)` or a `TYPE[]`.
+pub fn parse_nested_schema(text: &str) -> Result<Schema, Failure> {
+    parse_schema_with(text, parse_nested_columns)
+}
+
+type Columns = Result<Vec<(String, ast::DataType)>, ParserError>;
+
+fn parse_schema_with(text: &str, parse: fn(Vec<TokenWithSpan>) -> Columns) -> Result<Schema, Failure> {
     let refuse = |why: String| {
         Failure::Permanent(format!(
             "cannot use the schema: {why}. Write it like \"depot VARCHAR, charge DECIMAL(12,2)\""
         ))
     };
     let mut fields: Vec<Field> = Vec::new();
-    for (name, sql_type) in parse_columns(text).map_err(|error| refuse(error.to_string()))? {
+    let tokens = Tokenizer::new(&GenericDialect, text).tokenize_with_location().map_err(ParserError::from);
+    for (name, sql_type) in tokens.and_then(parse).map_err(|error| refuse(error.to_string()))? {
         if fields.iter().any(|field| field.name().eq_ignore_ascii_case(&name)) {
             return Err(refuse(format!("it names {name} twice")));
         }
@@ -76,10 +92,39 @@ pub fn parse_schema(text: &str) -> Result<Schema, Failure> {
     Ok(Schema::new(fields))
 }
 
-fn parse_columns(text: &str) -> Result<Vec<(String, ast::DataType)>, ParserError> {
-    let tokens = Tokenizer::new(&GenericDialect, text).tokenize_with_location()?;
+fn parse_columns(tokens: Vec<TokenWithSpan>) -> Columns {
     refuse_nesting(&tokens)?;
-    let mut parser = Parser::new(&GenericDialect).with_tokens_with_locations(tokens);
+    columns_in(Parser::new(&GenericDialect).with_tokens_with_locations(tokens))
+}
+
+/// The depth is checked first, since a deep type would overflow the parser's stack.
+fn parse_nested_columns(tokens: Vec<TokenWithSpan>) -> Columns {
+    // For each open bracket, the depth of the deepest type that has ended within it.
+    let (mut open, mut depth) = (Vec::<usize>::new(), 0);
+    for TokenWithSpan { token, span } in &tokens {
+        match token {
+            Token::LParen => open.push(std::mem::take(&mut depth)),
+            Token::Comma => open.last_mut().into_iter().for_each(|deepest| *deepest = depth.max(*deepest)),
+            Token::RParen => depth = open.pop().unwrap_or(0).max(depth) + 1,
+            Token::LBracket => depth += 1,
+            Token::Lt => {
+                let why = format!("a nested type is written as STRUCT(name TYPE, ...) or TYPE[]{}", span.start);
+                return Err(ParserError::ParserError(why));
+            }
+            _ => {}
+        }
+        if open.len() + depth > DEPTH_MAX {
+            return Err(ParserError::ParserError(format!("a nested type has over {DEPTH_MAX} levels{}", span.start)));
+        }
+        depth = if *token == Token::Comma { 0 } else { depth };
+    }
+    // The generic dialect wants angle brackets around a struct's members, and DuckDB's has fewer names of plain types.
+    let has_struct = tokens.iter().any(|it| matches!(&it.token, Token::Word(word) if word.keyword == Keyword::STRUCT));
+    let dialect: &dyn Dialect = if has_struct { &DuckDbDialect } else { &GenericDialect };
+    columns_in(Parser::new(dialect).with_tokens_with_locations(tokens))
+}
+
+fn columns_in(mut parser: Parser) -> Columns {
     let mut columns = Vec::new();
     loop {
         columns.push((parser.parse_identifier()?.value, parser.parse_data_type()?));
@@ -134,6 +179,16 @@ fn arrow_type(sql_type: &ast::DataType) -> Option<DataType> {
         Timestamp(..) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
         Custom(..) if sql_type.to_string().eq_ignore_ascii_case("TIMESTAMP_NS") => TIMESTAMP_NS,
         Custom(..) if sql_type.to_string().eq_ignore_ascii_case("TIME_NS") => DataType::Time64(TimeUnit::Nanosecond),
+        Array(ArrayElemTypeDef::SquareBracket(item, None)) => DataType::new_list(arrow_type(item)?, true),
+        Struct(members, _) if !members.is_empty() => {
+            let mut fields: Vec<Field> = Vec::new();
+            for member in members {
+                let name = &member.field_name.as_ref()?.value;
+                fields.iter().all(|field| !same_name(field.name(), name)).then_some(())?;
+                fields.push(Field::new(name, arrow_type(&member.field_type)?, true));
+            }
+            DataType::Struct(fields.into())
+        }
         _ => return None,
     })
 }
@@ -237,6 +292,22 @@ mod tests {
     fn a_schema_that_makes_no_sense_is_refused() {
         for text in ["", "a", "a INT b INT", "a INT, A INT", "a WIDGET", "a DECIMAL(99,2)", "a DECIMAL(2,5)"] {
             assert!(parse_schema(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_nested_type_is_parsed_unless_it_is_too_deep() {
+        let name = "STRUCT(code VARCHAR, legs STRUCT(at TIMESTAMP, km DECIMAL(6,1))[])";
+        assert_eq!(
+            sql_type_name(parse_nested_schema(&format!("a INT[], b {name}")).unwrap().field(1).data_type()),
+            name
+        );
+        let wide = Vec::from_iter((0..50).map(|n| format!("c{n} STRUCT(a INT[], b INT[])[]"))).join(", ");
+        assert_eq!(parse_nested_schema(&wide).unwrap().fields().len(), 50);
+        let lists_of_structs = (0..5).fold("INT".to_owned(), |inner, _| format!("STRUCT(a {inner}, b INT)[]"));
+        let deep = ["STRUCT(a ".repeat(50_000), format!("INT{}", "[]".repeat(50_000)), "ARRAY<".repeat(50_000)];
+        for text in deep.into_iter().chain([lists_of_structs, "STRUCT(a INT, A INT)".to_owned()]) {
+            assert!(parse_nested_schema(&format!("a {text}")).is_err(), "{text:.40}");
         }
     }
 

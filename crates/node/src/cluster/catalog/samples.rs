@@ -136,12 +136,15 @@ impl Catalog {
         Ok(self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), table)).summary())
     }
 
-    /// How many rows of a stream's table its sample does not cover, and that sample.
+    /// How many rows of a stream's table its sample does not cover, and that sample. The rows of a sample that is mostly
+    /// of expired files count as the most that there can be, so that its copies of those are soon deleted too.
     pub(crate) async fn stream_backlog(&self, stream: &Stream) -> Result<(u64, SampledTable), Failure> {
         let table = self.stream_table(stream, StreamTable::Records).await?;
         let sample = self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), &table));
         let coverage = SampleCoverage::of(&table, &self.sound_segments(&sample).await?)?;
-        let rows = table.weight_of(coverage.uncovered());
+        let has_expired =
+            stream.definition().retention.is_some() && coverage.segments.iter().any(|it| it.needs_rewriting());
+        let rows = if has_expired { u64::MAX } else { table.weight_of(coverage.uncovered()) };
         Ok((rows, SampledTable { name: stream.name().to_owned(), stream: Some(stream.id()), sample }))
     }
 

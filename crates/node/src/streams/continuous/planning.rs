@@ -100,6 +100,7 @@ impl ContinuousPlanner {
         plan.continuous = Some(Continuous {
             name: stream.name().to_owned(),
             stream: stream.id(),
+            revision: stream.revision(),
             windowing,
             start,
             windows_before: 0,

@@ -7,17 +7,19 @@
 //! only one sequencer and one table writer can make progress at a time.
 
 mod garbage;
+mod lag;
 mod partition;
 mod sequencer;
 mod standby;
 mod survey;
 mod table_writer;
+mod takeover;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::stream::StreamId;
+use firstlight_model::stream::{Revision, StreamId};
 use firstlight_storage::meta::Snapshot;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::streams::{Stream, Streams};
@@ -51,8 +53,8 @@ impl Sequencing {
     /// Starts and stops partitions as the streams and the members change.
     pub(crate) async fn run(self: Arc<Self>, mut listings: watch::Receiver<Snapshot>) {
         let mut members = self.membership.changes();
-        // Keyed by stream, partition and whether this node is its standby. Dropping a guard stops that work.
-        let mut running = HashMap::<(StreamId, u32, bool), DropGuard>::new();
+        // Keyed by stream, revision, partition and whether this node is its standby. Dropping a guard stops that work.
+        let mut running = HashMap::<(StreamId, Revision, u32, bool), DropGuard>::new();
         loop {
             let (nodes, listing) = (members.borrow_and_update().ids(), listings.borrow_and_update().clone());
             let streams = self.streams.in_listing(&listing).unwrap_or_else(|failure| {
@@ -70,7 +72,7 @@ impl Sequencing {
                             true => self.stand_by(&stream, partition),
                             false => self.own(&stream, partition),
                         };
-                        let key = (stream.id(), partition, is_standby);
+                        let key = (stream.id(), stream.revision(), partition, is_standby);
                         running.insert(key, previous.remove(&key).unwrap_or_else(start));
                     }
                 }
@@ -93,6 +95,8 @@ impl Sequencing {
     fn own(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
         let released = self.lifecycle.stopping.child_token();
         self.start_threads(stream, partition, released.clone(), false);
+        let (node, stream, until) = (self.clone(), stream.clone(), released.clone());
+        self.lifecycle.spawn(async move { _ = until.run_until_cancelled(node.report_lag(&stream, partition)).await });
         released.drop_guard()
     }
 

@@ -9,15 +9,15 @@
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Admission, BatchId, Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position};
+use firstlight_model::stream::{Admission, BatchId, Head, KeySearch, Micros, Position};
 use firstlight_protocol::{NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
-use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Message, Reader};
-use futures::{StreamExt, TryStreamExt};
+use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Message, Reader, TopicChange};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::partition::OwnedPartition;
 use super::survey::Survey;
+use super::takeover::{check_page, has_grown, ranges_to_compare, take_over};
 
 /// How long a chunk gathers records, unless it is full first.
 const CHUNK_PERIOD: Duration = Duration::from_millis(200);
@@ -28,11 +28,9 @@ const LEAD_CHUNKS: u64 = 2;
 /// The longest wait for the table writer, so that one that is stuck slows the sequencer but does not stop it.
 const LEAD_TIMEOUT: Duration = Duration::from_secs(2);
 
-const PAGES_AT_ONCE: usize = 32;
-
 /// Takes the partition over, and decides its chunks until the partition is released or a step fails.
 pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
-    let (sequencer, version) = owned.wait(take_over(owned))?;
+    let (sequencer, version) = take_over(owned)?;
     if sequencer.head().halted.is_some() {
         return Ok(());
     }
@@ -62,80 +60,6 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         driver.decide_one()?;
         driver.probe_if_due()?;
     }
-}
-
-/// Fences the previous sequencer by rewriting the head, and restores the sequencer's state from the stored decisions.
-async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failure> {
-    let OwnedPartition { node, stream, partition, .. } = owned;
-    let (head, version) = match stream.head(*partition).await? {
-        Some((head, version)) => (head, Some(version)),
-        // An existing topic may have been trimmed, so start at its first retained offset.
-        None if stream.definition().topic.is_some() => {
-            (Head::start(node.membership.id(), stream.log(*partition).bounds().await?.0), None)
-        }
-        None => (Head::start(node.membership.id(), 0), None),
-    };
-    if head.sequencer != node.membership.id() && node.membership.members().ids().contains(&head.sequencer) {
-        // The other node may be a standby that took over because this one cannot reach the log. Do not fence it unless
-        // the log answers.
-        stream.log(*partition).bounds().await?;
-    }
-    let head = Head { sequencer: node.membership.id(), ..head };
-    let version = stream.store_head(*partition, version, &head, None).await?;
-    check_page(owned, &head).await?;
-    // Reload the decisions whose idempotency keys are still remembered, so that resends are still recognised.
-    let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
-    let read_pages = || {
-        let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
-        pages.map(|page| stream.page(*partition, page)).buffered(PAGES_AT_ONCE).try_collect()
-    };
-    let pages: Vec<_> = match node.rollback_detector.read_from_real_store(read_pages).await {
-        // Without those keys, a batch that is sent again could count twice.
-        Err(Failure::Permanent(why)) => {
-            let why = format!(
-                "{why}. The stream has stopped: its table can still be queried, and gets all that is in the log"
-            );
-            tracing::error!(stream = stream.name(), partition, why, "the partition has stopped");
-            let head = Head { halted: head.halted.or(Some(why)), ..head };
-            let version = stream.store_head(*partition, Some(version), &head, None).await?;
-            return Ok((Sequencer::resume(stream.rules(), head, [].iter()), version));
-        }
-        pages => pages?,
-    };
-    Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
-}
-
-/// The last decision that has any record, and then the first of the empty ones that follow it, if their pages are kept.
-/// Each is stretched to the head, over offsets that held only aborted messages and markers.
-async fn ranges_to_compare(owned: &OwnedPartition, head: &Head) -> Result<Vec<Decision>, Failure> {
-    let split = |page: &[Decision]| {
-        let (before, empty) = page.split_at(page.partition_point(|it| it.from.counts != head.position.counts));
-        (before.last().cloned(), empty.first().cloned())
-    };
-    let (mut last, mut first_empty) = split(&head.page);
-    let earlier_pages = head.page.first().filter(|_| last.is_none()).map_or(0, |first| first.from.seq / PAGE_DECISIONS);
-    let (mut low, mut high) = (0, earlier_pages);
-    while low < high {
-        let middle = low.midpoint(high);
-        match owned.stream.page(owned.partition, middle).await.map(|page| split(&page)) {
-            Ok((None, empty)) => (first_empty, high) = (empty, middle),
-            Ok((found, empty)) => (last, first_empty, low) = (found, empty.or(first_empty), middle + 1),
-            Err(Failure::Permanent(_)) => low = middle + 1,
-            Err(failure) => return Err(failure),
-        }
-    }
-    let stretch = |it: Decision| Decision { to: Position { offset: head.position.offset, ..it.to }, ..it };
-    Ok(last.into_iter().chain(first_empty).map(stretch).collect())
-}
-
-/// A head that is stored with a full page writes that page to the shared store, and the next head drops it. So the
-/// sequencer must not go on if the page went to an old copy of the store.
-async fn check_page(owned: &OwnedPartition, head: &Head) -> Result<(), Failure> {
-    if head.page.len() as u64 == PAGE_DECISIONS {
-        owned.node.rollback_detector.check_mount().await?;
-        owned.stream.check_page_landed(owned.partition, head).await?;
-    }
-    Ok(())
 }
 
 /// Whether the batch in `message` counts. If it was held up on its way to the log, expired keys are searched too.
@@ -203,7 +127,7 @@ impl SequencerDriver<'_> {
             }
         }
         let history_end = self.survey.insert(survey).history.end;
-        self.skip_expired(history_end)
+        self.skip_expired(history_end.min(owned.stream.history_end(owned.partition).unwrap_or(u64::MAX)))
     }
 
     /// A topic's oldest records may expire during a long survey. A partition that has read nothing then starts at the
@@ -229,6 +153,27 @@ impl SequencerDriver<'_> {
         Ok(())
     }
 
+    /// Goes on past offsets that have expired, if all of them are older than the stream. Says whether it has.
+    fn skip_expired_history(&mut self) -> Result<bool, Failure> {
+        let owned @ OwnedPartition { node, stream, partition, .. } = self.owned;
+        let offset = self.sequencer.head().position.offset;
+        let Some(history_end) = stream.history_end(*partition).filter(|&end| offset < end) else { return Ok(false) };
+        let first = owned.wait(stream.log(*partition).bounds())?.0;
+        if first <= offset || first > history_end {
+            return Ok(false);
+        }
+        self.check_topic()?;
+        let what = format!(
+            "offsets {offset} to {} of partition {partition} were older than the stream, and expired before they were read",
+            first - 1
+        );
+        tracing::warn!(stream = stream.name(), what, "the stream goes on without some of its topic's history");
+        self.sequencer.skip_to(first, what, owned.wait(node.cluster_clock.now())?);
+        self.store(None)?;
+        self.reader = stream.log(*partition).reader(first)?;
+        Ok(true)
+    }
+
     /// Reads the log for one chunk period, and stores the resulting decision or heartbeat, if there is one.
     fn decide_one(&mut self) -> Result<(), Failure> {
         let owned @ OwnedPartition { node, stream, partition, .. } = self.owned;
@@ -252,11 +197,10 @@ impl SequencerDriver<'_> {
             Ok(!(builder.is_full() || sequencer.is_full() || (ends_at_first_batch && builder.has_rows())))
         });
         let offset = match (read, owned.data_loss.lock().take()) {
-            (Err(Failure::Permanent(why)), _) | (_, Some(why)) => {
-                // A topic that was recreated also appears to have lost offsets, so prefer that explanation if it
-                // applies.
-                return Err(self.halt(owned.wait(stream.check_topic()).ok().flatten().unwrap_or(why)));
+            (Err(Failure::Permanent(why)), None) => {
+                return if self.skip_expired_history()? { Ok(()) } else { Err(self.halt_for_loss(why)) };
             }
+            (_, Some(why)) => return Err(self.halt_for_loss(why)),
             (read, None) => read?,
         };
         // If the log has answered a probe, pass its end to the sequencer, so that this decision can use it.
@@ -301,7 +245,7 @@ impl SequencerDriver<'_> {
         if !is_alone && sequencer.is_beginning(&times) {
             sequencer.check_beginning(&times, &other_heads(owned)?, clock);
         }
-        sequencer.note_unknown_keys(&rows.unknown_keys);
+        sequencer.note_unknown(&rows.unknown_keys, &rows.unknown_schemas);
         let decision = sequencer.decide(offset, classified, &times, clock);
         if decision.is_none() && sequencer.head().caught_up == caught_up {
             return Ok(());
@@ -333,9 +277,17 @@ impl SequencerDriver<'_> {
         owned.wait(check_page(owned, self.sequencer.head()))
     }
 
-    /// Halts the partition if its Kafka topic has been recreated or repartitioned.
+    /// Fails if the Kafka topic has changed. The partition halts, unless the topic has only gained partitions.
     fn check_topic(&self) -> Result<(), Failure> {
-        self.owned.wait(self.owned.stream.check_topic())?.map_or(Ok(()), |why| Err(self.halt(why)))
+        let owned @ OwnedPartition { node, stream, .. } = self.owned;
+        match owned.wait(stream.check_topic())? {
+            None => Ok(()),
+            Some(TopicChange::Fatal(why)) => Err(self.halt(why)),
+            Some(TopicChange::Grown(partitions)) => {
+                let head = self.amend_stored(|head| head.partitions = partitions)?;
+                owned.wait(node.streams.grow(stream, &head)).and(Err(has_grown(partitions)))
+            }
+        }
     }
 
     /// Asks the log for its end offset, if the sequencer needs that. A watermark may advance during silence only once
@@ -359,19 +311,33 @@ impl SequencerDriver<'_> {
         Ok(())
     }
 
-    /// Halts the partition permanently, and returns the failure to report. The write is conditional, because a replaced
-    /// sequencer also sees lost offsets, once its successor trims the log, and must not halt a healthy partition.
+    /// A topic that was recreated also appears to have lost offsets, so that explanation is preferred if it applies.
+    fn halt_for_loss(&self, why: String) -> Failure {
+        match self.owned.wait(self.owned.stream.check_topic()) {
+            Ok(Some(TopicChange::Fatal(why))) => self.halt(why),
+            _ => self.halt(why),
+        }
+    }
+
+    /// Halts the partition until it is resumed, and returns the failure to report.
     fn halt(&self, why: String) -> Failure {
-        let owned @ OwnedPartition { stream, partition, .. } = self.owned;
-        // Start from the stored head: the one in memory may hold a decision that must not be stored.
-        let storing = async {
-            let Some((stored, _)) = stream.head(*partition).await? else { return Ok(()) };
-            let head = Head { halted: Some(why.clone()), ..stored };
-            stream.store_head(*partition, Some(self.version), &head, None).await.map(drop)
-        };
-        owned.wait(storing).err().unwrap_or_else(|| {
+        self.amend_stored(|head| head.halted = Some(why.clone())).err().unwrap_or_else(|| {
+            let OwnedPartition { stream, partition, .. } = self.owned;
             tracing::error!(stream = stream.name(), partition, why, "the partition has stopped");
             Failure::Permanent(why)
+        })
+    }
+
+    /// Changes the stored head, as this sequencer's last act: the one in memory may hold a decision that must not be
+    /// stored. The write is conditional, because a replaced sequencer also sees lost offsets, once its successor trims
+    /// the log, and must not halt a healthy partition.
+    fn amend_stored(&self, amend: impl FnOnce(&mut Head)) -> Result<Head, Failure> {
+        let OwnedPartition { stream, partition, .. } = self.owned;
+        self.owned.wait(async {
+            let purged = || Failure::Transient(format!("the stream {} has been dropped", stream.name()));
+            let (mut head, _) = stream.head(*partition).await?.ok_or_else(purged)?;
+            amend(&mut head);
+            stream.store_head(*partition, Some(self.version), &head, None).await.map(|_| head)
         })
     }
 }

@@ -1,5 +1,5 @@
 //! Drives one partition's [`TableWriter`], and deletes what the table makes redundant: the log behind it, files that
-//! were compacted, and old decisions.
+//! were compacted or have expired, and old decisions.
 //!
 //! Invariant: the log is trimmed only up to the table's last checkpoint, so every decided chunk is always in the log
 //! or in the table, even if the metadata store is lost. A heartbeat comes between the two, so no backup of the metadata
@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
+use firstlight_model::stream::Head;
 use firstlight_storage::streams::{Replay, Salvage, TableWriter};
 use futures::FutureExt;
 
@@ -29,15 +30,23 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
     let OwnedPartition { node, stream, partition, .. } = owned;
     let now = || owned.wait(node.cluster_clock.now());
     // Claim the manifest only once this node holds the head. Otherwise a stalled owner would keep fencing the table
-    // writer of its standby.
-    while owned.wait(stream.head(*partition))?.is_none_or(|(head, _)| head.sequencer != node.membership.id()) {
-        std::thread::sleep(POLL_PERIOD);
-    }
+    // writer of its standby. A resumption, too, must have the manifest to itself.
+    let is_ours = |head: &Head| head.sequencer == node.membership.id() && head.revision >= stream.revision();
+    let head = loop {
+        match owned.wait(stream.head(*partition))? {
+            Some((head, _)) if is_ours(&head) => break head,
+            _ => std::thread::sleep(POLL_PERIOD),
+        }
+    };
+    stream.check_knows(head.revision)?;
     let mut writer = TableWriter::claim(stream.clone(), *partition, now()?)?;
     // A loss that is accepted later fails this writer before it replaces a checkpoint, and its successor acts on it.
     let accepted_losses = owned.wait(node.rollback_detector.accepted_losses())?;
     let check_store = || owned.wait(node.rollback_detector.check_mount_since(accepted_losses));
     writer.accept_losses(accepted_losses, now()?, check_store)?;
+    if let Some(resumption) = &head.resumption {
+        writer.resume(resumption, now()?, check_store)?;
+    }
     let (mut progress, mut replay) = (stream.watch(*partition), Replay::default());
     let mut committed = Instant::now();
     let mut collected_at = Instant::now();
@@ -95,6 +104,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
             collected_at = Instant::now();
             let now = now()?;
             check_store()?;
+            writer.expire(now)?;
             let first_needed = writer.checkpoint()?;
             writer.check_checkpoint(check_store)?;
             if writer.has_garbage(now) {
@@ -127,7 +137,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
 }
 
 /// If the partition has halted, moves whatever its log still holds to the table, until the partition is released. The
-/// log is not trimmed from then on. Returns at once if there is nothing to salvage from: a new stream can read an
+/// log is not trimmed from then on. Returns at once if there is nothing to salvage from: a resumption reads on in an
 /// existing topic, and a topic that was made again holds other records.
 fn salvage(
     owned: &OwnedPartition,

@@ -15,9 +15,10 @@ use backon::Retryable;
 use bytes::Bytes;
 use firstlight_gate::{Gate, Outcome, Priority, Repeat, Request, Settings};
 use firstlight_model::Failure;
+use firstlight_model::stream::Micros;
 use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
-use rdkafka::client::DefaultClientContext;
+use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::metadata::Metadata;
 use rdkafka::producer::{FutureProducer, FutureRecord};
@@ -25,8 +26,10 @@ use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
 use super::kafka_describe::describe_topic;
 use super::kafka_leader::confirm_leader;
-use super::kafka_reader::KafkaReader;
-use super::{Description, Inspection, Log, LogBackend, MESSAGE_BYTES_MAX, Reader, Topic, lost};
+use super::kafka_login::Login;
+use super::kafka_reader::{KafkaReader, consumer_of};
+use super::kafka_settings::KafkaSettings;
+use super::{Description, Inspection, Log, LogBackend, MESSAGE_BYTES_MAX, Reader, SchemaRegistry, Topic, lost};
 use crate::objects;
 use crate::retry;
 
@@ -61,8 +64,8 @@ const DURABLE: [(&str, &str); 7] = [
     ("segment.ms", "3600000"),
 ];
 
-pub(super) type Admin = AdminClient<DefaultClientContext>;
-type Clients = (FutureProducer, Arc<Admin>);
+pub(super) type Admin = AdminClient<Login>;
+type Clients = (FutureProducer<Login>, Arc<Admin>);
 
 /// A topic setting's name, a test for values that can lose records, and how they can.
 type Risk = (&'static str, fn(&str) -> bool, &'static str);
@@ -70,6 +73,8 @@ type Risk = (&'static str, fn(&str) -> bool, &'static str);
 #[derive(Clone)]
 pub(super) struct Kafka {
     config: ClientConfig,
+    login: Login,
+    registry: Option<SchemaRegistry>,
     brokers: String,
     /// The clients, and when they were created. That is on first use, because each has threads and most nodes of a
     /// large cluster never need them.
@@ -78,27 +83,9 @@ pub(super) struct Kafka {
 
 impl Kafka {
     pub(super) fn open(brokers: &[String], properties: &str) -> Result<Kafka, Failure> {
-        let (mut config, brokers) = (ClientConfig::new(), brokers.join(","));
-        config.set("client.id", "firstlight").set("reconnect.backoff.max.ms", "1000");
-        config.set("socket.timeout.ms", "6000").set("socket.connection.setup.timeout.ms", "3000");
-        // A frozen leader gives no error, so only a periodic refresh shows that it has been replaced.
-        config.set("topic.metadata.refresh.interval.ms", "2000").set("metadata.max.age.ms", "900000");
-        for (line, number) in properties.lines().map(str::trim).zip(1..) {
-            match line.split_once('=') {
-                _ if line.is_empty() || line.starts_with('#') => {}
-                Some((name, value)) => _ = config.set(name.trim(), value.trim()),
-                None => {
-                    return Err(Failure::Permanent(format!("line {number} of Kafka's properties is not name=value")));
-                }
-            }
-        }
-        config.set("bootstrap.servers", &brokers).set("allow.auto.create.topics", "false");
-        config.create_native_config().map_err(|error| {
-            // The library's own message would show the value, which may be a password.
-            let why = if let KafkaError::ClientConfig(_, why, ..) = error { why } else { error.to_string() };
-            Failure::Permanent(format!("cannot use the properties for Kafka: {why}"))
-        })?;
-        Ok(Kafka { config, brokers, clients: Arc::default() })
+        let brokers = brokers.join(",");
+        let KafkaSettings { config, login, registry } = KafkaSettings::parse(&brokers, properties)?;
+        Ok(Kafka { config, login, registry, brokers, clients: Arc::default() })
     }
 
     fn clients(&self) -> Result<Clients, Failure> {
@@ -111,9 +98,22 @@ impl Kafka {
         producing.set("message.timeout.ms", DEADLINE.as_millis().to_string());
         let unusable = |error| Failure::Permanent(format!("cannot use Kafka at {}: {error}", self.brokers));
         // The end offset must include open transactions: while there is one, the partition is not idle.
-        let admin = self.config.clone().set("isolation.level", "read_uncommitted").create();
-        let made = (producing.create().map_err(unusable)?, Arc::new(admin.map_err(unusable)?));
+        let admin =
+            self.config.clone().set("isolation.level", "read_uncommitted").create_with_context(self.login.clone());
+        let made =
+            (producing.create_with_context(self.login.clone()).map_err(unusable)?, Arc::new(admin.map_err(unusable)?));
         Ok(clients.insert((made, Instant::now())).0.clone())
+    }
+
+    /// The admin client, logged in, for a request about `topic`.
+    async fn admin(&self, topic: &str) -> Result<Arc<Admin>, Failure> {
+        let (admin, login) = (self.clients()?.1, self.login.clone());
+        if !login.is_needed() {
+            return Ok(admin);
+        }
+        let log_in = move || login.log_in(admin.inner()).map(|()| admin).map_err(|error| error.to_string());
+        let outcome = tokio::task::spawn_blocking(log_in).await.unwrap_or_else(|error| Err(error.to_string()));
+        outcome.map_err(|why| self.failed("log in for", topic, why))
     }
 
     /// Builds a transient failure, and replaces the clients unless they were created only recently.
@@ -138,7 +138,7 @@ impl Kafka {
         topic: &str,
         question: impl FnOnce(&Admin, &str) -> Result<T, KafkaError> + Send + 'static,
     ) -> Result<T, Failure> {
-        let (admin, name) = (self.clients()?.1, topic.to_owned());
+        let (admin, name) = (self.admin(topic).await?, topic.to_owned());
         let answer = tokio::task::spawn_blocking(move || question(&admin, &name)).await;
         answer.map_err(|error| self.failed("find", topic, error))?.map_err(|error| self.failed("find", topic, error))
     }
@@ -160,13 +160,14 @@ impl Kafka {
         // Otherwise a message has its node's date, and a broker refuses one that is over an hour ahead.
         topic.config.push(("message.timestamp.type", "LogAppendTime"));
         topic.config.extend([("min.insync.replicas", &*in_sync), ("max.message.bytes", &*message_bytes)]);
-        let created = self.clients()?.1.create_topics([&topic], &admin_timeouts()).await;
+        let created = self.admin(name).await?.create_topics([&topic], &admin_timeouts()).await;
         let outcome = created.map_err(|error| self.failed("create", name, error))?.pop();
         Ok(outcome.and_then(Result::err).map(|(_, code)| code))
     }
 
     async fn warnings_of(&self, name: &str, replicas: usize) -> Result<Vec<String>, Failure> {
-        let described = self.clients()?.1.describe_configs(&[ResourceSpecifier::Topic(name)], &admin_timeouts()).await;
+        let described =
+            self.admin(name).await?.describe_configs(&[ResourceSpecifier::Topic(name)], &admin_timeouts()).await;
         let Some(Ok(settings)) = described.map_err(|error| self.failed("describe", name, error))?.pop() else {
             return Ok(vec![format!("the settings of the topic {name} cannot be read, and may lose records")]);
         };
@@ -229,8 +230,31 @@ impl LogBackend for Kafka {
         self.ask(name, |admin, topic| describe_topic(admin.inner(), topic, DEADLINE)).await
     }
 
+    async fn offsets_at(&self, name: &str, partitions: u32, time: Micros) -> Result<Vec<Option<u64>>, Failure> {
+        let (config, login) = (self.config.clone(), self.login.clone());
+        self.ask(name, move |_, topic| {
+            let mut times = TopicPartitionList::new();
+            for partition in 0..partitions as i32 {
+                times.add_partition_offset(topic, partition, Offset::Offset(time.max(0) / 1000))?;
+            }
+            let consumer: BaseConsumer<Login> = consumer_of(config, login)?;
+            // A consumer asks for its token when it is polled.
+            consumer.poll(Duration::ZERO);
+            let found = consumer.offsets_for_times(times, DEADLINE)?;
+            let offset = |it: &rdkafka::topic_partition_list::TopicPartitionListElem| {
+                it.error().map(|()| if let Offset::Offset(offset) = it.offset() { Some(offset as u64) } else { None })
+            };
+            found.elements().iter().map(offset).collect()
+        })
+        .await
+    }
+
+    fn registry(&self) -> Option<&SchemaRegistry> {
+        self.registry.as_ref()
+    }
+
     async fn remove(&self, name: &str) -> Result<(), Failure> {
-        let deleted = self.clients()?.1.delete_topics(&[name], &admin_timeouts()).await;
+        let deleted = self.admin(name).await?.delete_topics(&[name], &admin_timeouts()).await;
         match deleted.map_err(|error| self.failed("delete", name, error))?.pop() {
             Some(Err((_, code))) if code != RDKafkaErrorCode::UnknownTopicOrPartition => {
                 Err(self.failed("delete", name, code))
@@ -326,12 +350,13 @@ impl Log for Partition {
         let failed = |error| self.kafka.failed("trim", &self.topic.name, error);
         let mut floors = TopicPartitionList::new();
         floors.add_partition_offset(&self.topic.name, self.number, Offset::Offset(offset as i64)).map_err(failed)?;
-        let deleting = self.kafka.clients()?.1.delete_records(&floors, &admin_timeouts());
+        let deleting = self.kafka.admin(&self.topic.name).await?.delete_records(&floors, &admin_timeouts());
         deleting.await.map_err(failed)?.elements().iter().try_for_each(|floor| floor.error()).map_err(failed)
     }
 
     fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
-        let reader = KafkaReader::open(self.kafka.config.clone(), &self.topic.name, self.number, offset, self.clone());
+        let reader = consumer_of(self.kafka.config.clone(), self.kafka.login.clone())
+            .and_then(|consumer| KafkaReader::open(consumer, &self.topic.name, self.number, offset, self.clone()));
         Ok(Box::new(reader.map_err(|error| self.kafka.failed("read", &self.topic.name, error))?))
     }
 }

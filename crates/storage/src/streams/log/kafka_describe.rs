@@ -9,10 +9,15 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::types::{RDKafkaAdminOp, RDKafkaRespErr};
 
 use super::Description;
+use super::kafka_login::Login;
 
 /// Fetches a topic's id and partition count. Blocks for at most `timeout`.
 #[expect(unsafe_code, reason = "the wrapper has no safe call for a topic's id")]
-pub(super) fn describe_topic(client: &Client, topic: &str, timeout: Duration) -> Result<Description, KafkaError> {
+pub(super) fn describe_topic(
+    client: &Client<Login>,
+    topic: &str,
+    timeout: Duration,
+) -> Result<Description, KafkaError> {
     let (topic, client, timeout_ms) = (CString::new(topic)?, client.native_ptr(), timeout.as_millis() as c_int);
     let mut error_text = [0; 128];
     // SAFETY: the client is borrowed throughout. The request copies the names and the options, and holds its own

@@ -10,6 +10,7 @@ use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{ClientConfig, Message as _, Offset, Timestamp, TopicPartitionList};
 
 use super::kafka::Partition;
+use super::kafka_login::Login;
 use super::{Message, Reader, Stamp, Visitor, lost};
 use crate::objects;
 
@@ -34,8 +35,17 @@ const SETTINGS: [(&str, &str); 13] = [
     ("socket.timeout.ms", "300000"),
 ];
 
+/// A consumer that has no partition yet.
+pub(super) fn consumer_of(mut config: ClientConfig, login: Login) -> Result<BaseConsumer<Login>, KafkaError> {
+    config.extend(SETTINGS.map(|(key, value)| (key.to_owned(), value.to_owned())));
+    if config.get("group.id").is_none() {
+        config.set("group.id", "firstlight");
+    }
+    config.create_with_context(login)
+}
+
 pub(super) struct KafkaReader {
-    consumer: BaseConsumer,
+    consumer: BaseConsumer<Login>,
     log: Partition,
     place: String,
     next: u64,
@@ -45,17 +55,12 @@ pub(super) struct KafkaReader {
 
 impl KafkaReader {
     pub(super) fn open(
-        mut config: ClientConfig,
+        consumer: BaseConsumer<Login>,
         topic: &str,
         partition: i32,
         offset: u64,
         log: Partition,
     ) -> Result<Self, KafkaError> {
-        config.extend(SETTINGS.map(|(key, value)| (key.to_owned(), value.to_owned())));
-        if config.get("group.id").is_none() {
-            config.set("group.id", "firstlight");
-        }
-        let consumer: BaseConsumer = config.create()?;
         let mut start = TopicPartitionList::new();
         start.add_partition_offset(topic, partition, Offset::Offset(offset as i64))?;
         consumer.assign(&start)?;
@@ -136,6 +141,8 @@ fn classify_poll<'a>(
         }
         // librdkafka reconnects by itself, and the partition may be on another broker anyway.
         Err(KafkaError::MessageConsumption(BrokerTransportFailure | OperationTimedOut)) => Ok(None),
+        // librdkafka looks up the coordinator of its group, which is never used, and so needs no rights.
+        Err(KafkaError::MessageConsumption(GroupAuthorizationFailed)) => Ok(None),
         Err(error) => Err(Failure::Transient(format!("cannot read {place}: {error}"))),
     }
 }

@@ -8,7 +8,10 @@ mod embedded;
 mod kafka;
 mod kafka_describe;
 mod kafka_leader;
+mod kafka_login;
 mod kafka_reader;
+mod kafka_settings;
+mod schema_registry;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +21,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stream::Micros;
+
+pub(super) use self::schema_registry::SchemaRegistry;
+
+/// Ends the reason for a halt.
+pub(super) const RESUME_ADVICE: &str = "The stream has stopped rather than skip records: its table can still be queried, \
+     and `firstlight stream resume` goes on without them";
 
 /// The largest message that any log must take.
 pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
@@ -84,6 +93,14 @@ pub(super) trait LogBackend: Send + Sync {
     async fn describe(&self, name: &str) -> Result<Description, Failure> {
         Ok(self.inspect(name).await?.description)
     }
+    /// By partition, the offset of the first message whose timestamp is not before `time`, if there is one.
+    async fn offsets_at(&self, _name: &str, _partitions: u32, _time: Micros) -> Result<Vec<Option<u64>>, Failure> {
+        Err(Failure::Permanent("only Kafka can start a stream at a time".to_owned()))
+    }
+    /// The registry of the schemas that topics' messages name, if the nodes were given one.
+    fn registry(&self) -> Option<&SchemaRegistry> {
+        None
+    }
     async fn remove(&self, name: &str) -> Result<(), Failure>;
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log>;
 }
@@ -142,9 +159,5 @@ pub trait Reader: Send {
 }
 
 fn lost(place: &str, offset: u64, why: &str) -> Failure {
-    Failure::Permanent(format!(
-        "{place} has lost offset {offset}, which had not been read ({why}). The stream has stopped rather than skip \
-         records: its table can still be queried. What is left of a stream's own log still goes there, and a new \
-         stream can read what is left of an existing topic"
-    ))
+    Failure::Permanent(format!("{place} has lost offset {offset}, which had not been read ({why}). {RESUME_ADVICE}"))
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stored::{self, RecordReader};
-use firstlight_model::stream::{Micros, Position};
+use firstlight_model::stream::{Micros, Position, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::StreamTable;
@@ -28,11 +28,29 @@ pub struct Manifest {
     pub parts: [Vec<TablePart>; 2],
     /// Parts that have been replaced, and when. They are deleted after a grace period.
     pub retired: Vec<(StreamTable, String, Micros)>,
+    /// The same for the parts that have outlived the retention. The files of such an index are deleted too.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub expired: Vec<(StreamTable, String, Micros)>,
+    /// The latest revision of the stream that a writer has had. No file has a column that it lacks.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub revision: Revision,
+    /// The records before this number may not be those that the decisions describe, since the stream has had a break.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub unbroken_from: u64,
 }
 
 impl Default for Manifest {
     fn default() -> Manifest {
-        Manifest { epoch: 0, serial: 0, position: Position::start(0), parts: Default::default(), retired: Vec::new() }
+        Manifest {
+            epoch: 0,
+            serial: 0,
+            position: Position::start(0),
+            parts: Default::default(),
+            retired: Vec::new(),
+            expired: Vec::new(),
+            revision: 0,
+            unbroken_from: 0,
+        }
     }
 }
 
@@ -62,13 +80,26 @@ pub struct TablePart {
     pub is_full: bool,
     /// How many merges produced the part: of files until it was full, and of indexes since.
     pub level: u8,
+    /// When its first rows were stored, and its last. A writer dates a part that does not say as of its own claim.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub stored: Option<(Micros, Micros)>,
 }
 
 impl TablePart {
-    /// Stands for rows whose loss has been accepted, so that later rows keep their numbers. It has no file, and is never
+    /// A file that has been neither merged nor dated.
+    pub fn file(name: String, rows: u64, bytes: u64) -> TablePart {
+        TablePart { name, rows, bytes, is_full: false, level: 0, stored: None }
+    }
+
+    /// Stands for rows that have expired, or whose loss has been accepted, so that later rows keep their numbers. It has no file, and is never
     /// merged: it counts as full, no other kind of part has its level, and two gaps are never adjacent.
     pub fn gap(rows: u64) -> TablePart {
-        TablePart { name: String::new(), rows, bytes: 0, is_full: true, level: u8::MAX }
+        TablePart { name: String::new(), rows, bytes: 0, is_full: true, level: u8::MAX, stored: None }
+    }
+
+    /// Whether its first rows are known to have been stored before `time`.
+    pub fn is_older_than(&self, time: Micros) -> bool {
+        self.stored.is_some_and(|(first, _)| first < time)
     }
 
     /// Whether it is a [`TablePart::gap`].
@@ -104,14 +135,19 @@ pub fn without_lost(
     kept.extend((end < total).then(|| TablePart::gap(total - end)));
     // Full parts must stay a prefix of the list.
     let full = kept.iter().rposition(|part| part.is_full).unwrap_or(0);
-    for part in kept[..full].iter_mut().filter(|part| !part.is_full) {
-        (part.is_full, part.level) = (true, 0);
-    }
+    close(&mut kept[..full]);
     kept
 }
 
+/// Counts `parts` as full, whatever their size, so that their files are never rewritten.
+pub fn close(parts: &mut [TablePart]) {
+    for part in parts.iter_mut().filter(|part| !part.is_full) {
+        (part.is_full, part.level) = (true, 0);
+    }
+}
+
 /// Each part, with the numbers of its rows.
-fn numbered(parts: &[TablePart]) -> impl Iterator<Item = (Range<u64>, &TablePart)> {
+pub fn numbered(parts: &[TablePart]) -> impl Iterator<Item = (Range<u64>, &TablePart)> {
     parts.iter().scan(0, |end, part| {
         let start = std::mem::replace(end, *end + part.rows);
         Some((start..*end, part))
@@ -127,12 +163,15 @@ pub enum Merge {
     Indexes(Range<usize>),
 }
 
-/// The merge that is due, if any. Only adjacent parts are merged, so rows keep their order.
-pub fn next_merge(parts: &[TablePart], full_bytes: u64) -> Option<Merge> {
+/// The merge that is due, if any. Only adjacent parts are merged, so rows keep their order. A part expires whole, so none
+/// is merged whose first rows were stored before `stored_since`.
+pub fn next_merge(parts: &[TablePart], full_bytes: u64, stored_since: Micros) -> Option<Merge> {
     let full = parts.partition_point(|part| part.is_full);
     let last_of_a_level = |among: Range<usize>| {
         let last = among.end.checked_sub(FAN_IN).filter(|&first| first >= among.start)?..among.end;
-        parts[last.clone()].iter().all(|part| part.level == parts[last.start].level).then_some(last)
+        let is_mergeable =
+            |part: &TablePart| part.level == parts[last.start].level && !part.is_older_than(stored_since);
+        parts[last.clone()].iter().all(is_mergeable).then_some(last)
     };
     if let Some(indexes) = last_of_a_level(0..full) {
         Some(Merge::Indexes(indexes))
@@ -148,7 +187,9 @@ pub fn merged(parts: &[TablePart], name: String, full_bytes: u64) -> TablePart {
     let (rows, bytes) = (parts.iter().map(|part| part.rows).sum(), parts.iter().map(|part| part.bytes).sum());
     let is_newly_full = !parts[0].is_full && bytes >= full_bytes;
     let level = if is_newly_full { 0 } else { parts[0].level + 1 };
-    TablePart { name, rows, bytes, is_full: parts[0].is_full || is_newly_full, level }
+    let stored =
+        parts.iter().map(|part| part.stored).reduce(|a, b| a.zip(b).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))));
+    TablePart { name, rows, bytes, is_full: parts[0].is_full || is_newly_full, level, stored: stored.flatten() }
 }
 
 #[cfg(test)]
@@ -157,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_lost_part_gives_way_to_its_earlier_parts_and_a_gap_that_is_never_merged() {
-        let file = |name: &str, rows| TablePart { name: name.to_owned(), rows, bytes: 1, is_full: false, level: 0 };
+        let file = |name: &str, rows| TablePart::file(name.to_owned(), rows, 1);
         let earlier = [file("a", 1), file("lost", 2), file("b", 3)];
         let now = [file("a", 1), file("lost", 9), file("lost", 5), file("c", 6)];
         let mut parts = without_lost(&now, &earlier, |part| part.name == "lost");
@@ -165,7 +206,7 @@ mod tests {
         assert_eq!(listed, [("a", 1), ("", 2), ("b", 3), ("", 9), ("c", 6)]);
         for _ in 0..1000 {
             parts.push(file("new", 1));
-            while let Some(Merge::Files(range) | Merge::Indexes(range)) = next_merge(&parts, 10) {
+            while let Some(Merge::Files(range) | Merge::Indexes(range)) = next_merge(&parts, 10, 0) {
                 assert!(!parts[range.clone()].iter().any(TablePart::is_gap));
                 let part = merged(&parts[range.clone()], "merged".to_owned(), 10);
                 parts.splice(range, [part]);
@@ -179,8 +220,8 @@ mod tests {
         for bytes in [2_000, 100_000, 1 << 20, 20 << 20] {
             let (mut parts, mut rewritten_bytes, commits) = (Vec::new(), 0, 200_000);
             for _ in 0..commits {
-                parts.push(TablePart { name: String::new(), rows: 1, bytes, is_full: false, level: 0 });
-                while let Some(merge) = next_merge(&parts, FULL_BYTES) {
+                parts.push(TablePart::file(String::new(), 1, bytes));
+                while let Some(merge) = next_merge(&parts, FULL_BYTES, 0) {
                     let (Merge::Files(range) | Merge::Indexes(range)) = &merge;
                     let part = merged(&parts[range.clone()], String::new(), FULL_BYTES);
                     rewritten_bytes += if matches!(merge, Merge::Files(_)) { part.bytes } else { 0 };

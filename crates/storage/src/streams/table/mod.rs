@@ -13,7 +13,9 @@
 
 mod manifest;
 mod memory;
+mod parquet_buffer;
 mod restores;
+mod retention;
 mod sealing;
 mod unlisted;
 mod writer;
@@ -24,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stream::{Position, StreamId};
@@ -36,7 +38,7 @@ pub(super) use self::manifest::Manifest;
 use self::manifest::{TablePart, without_lost};
 pub(super) use self::memory::FileMemory;
 pub use self::writer::TableWriter;
-use super::chunk::REJECTED;
+use super::chunk_rows::REJECTED;
 use super::{Stores, Stream, Streams, decode, encode};
 use crate::tables::Table;
 
@@ -90,9 +92,9 @@ impl TableSnapshot {
         self.stream
     }
 
-    /// The keys of the files that could be merged away, and must not be deleted while a job pins this version.
+    /// The keys of the parts, whose files must not be deleted while a job pins this version.
     pub fn keys(&self) -> impl Iterator<Item = String> {
-        self.files.iter().map(|name| self.kind.key(self.stream, name))
+        self.files.iter().chain(&self.indexes).map(|name| self.kind.key(self.stream, name))
     }
 }
 
@@ -141,17 +143,25 @@ impl Stores {
 impl Stream {
     /// A snapshot of one of the stream's tables, as it is now.
     pub async fn table_snapshot(&self, kind: StreamTable) -> Result<TableSnapshot, Failure> {
-        let schema = if kind == StreamTable::Records { self.schema() } else { self.schema_of(kind) };
-        self.snapshot_as(schema.clone(), kind).await
+        self.snapshot_as(if kind == StreamTable::Records { Stream::schema } else { |_| &REJECTED }, kind).await
     }
 
     /// A snapshot of the stream's records as they are now, with the hidden column of their unknown keys.
     pub async fn snapshot_with_unknown_keys(&self) -> Result<TableSnapshot, Failure> {
-        self.snapshot_as(self.whole_schema().clone(), StreamTable::Records).await
+        self.snapshot_as(Stream::whole_schema, StreamTable::Records).await
     }
 
-    async fn snapshot_as(&self, schema: SchemaRef, kind: StreamTable) -> Result<TableSnapshot, Failure> {
+    /// A snapshot has every column that its files have. Otherwise a sample that was drawn from it would lack values.
+    async fn snapshot_as(
+        &self,
+        schema: fn(&Stream) -> &SchemaRef,
+        kind: StreamTable,
+    ) -> Result<TableSnapshot, Failure> {
         let manifests = self.manifests().await?;
+        if let Some(later) = manifests.iter().map(|manifest| manifest.revision).find(|&it| it > self.revision()) {
+            return Box::pin(self.at_least(later).await?.snapshot_as(schema, kind)).await;
+        }
+        let schema = schema(self).clone();
         let parts = manifests.iter().flat_map(|manifest| &manifest.parts[kind as usize]);
         let names = parts.filter(|part| !part.is_gap()).map(|part| part.name.clone());
         let (files, indexes): (Vec<_>, _) =
@@ -185,7 +195,7 @@ impl Stream {
     }
 
     async fn create_table(&self, kind: StreamTable) -> Result<(), Failure> {
-        let bytes = writer::ParquetBuffer::new(self.schema_of(kind))?.finish()?;
+        let bytes = parquet_buffer::ParquetBuffer::new(self.schema_of(kind))?.finish()?;
         self.stores.store.put_file(&kind.key(self.id(), FIRST_FILE), bytes).await
     }
 
@@ -195,14 +205,14 @@ impl Stream {
         for kind in StreamTable::BOTH {
             keys.push(kind.key(self.id(), FIRST_FILE));
             for part in manifest.parts[kind as usize].iter().filter(|part| !part.is_gap()) {
-                keys.extend(self.files_of_part(kind, part).await?);
+                keys.extend(self.files_of_part(kind, &part.name).await?);
             }
         }
         Ok(keys)
     }
 
-    async fn files_of_part(&self, kind: StreamTable, part: &TablePart) -> Result<Vec<String>, Failure> {
-        let key = kind.key(self.id(), &part.name);
+    async fn files_of_part(&self, kind: StreamTable, name: &str) -> Result<Vec<String>, Failure> {
+        let key = kind.key(self.id(), name);
         if is_file(&key) {
             return Ok(vec![key]);
         }
@@ -225,7 +235,7 @@ impl Stream {
             let (parts, earlier) = (&manifest.parts[kind as usize], &earlier.parts[kind as usize]);
             let mut whole = HashSet::new();
             for part in parts.iter().chain(earlier).filter(|part| stored.contains(&kind.key(self.id(), &part.name))) {
-                if self.files_of_part(kind, part).await?.iter().all(|key| stored.contains(key)) {
+                if self.files_of_part(kind, &part.name).await?.iter().all(|key| stored.contains(key)) {
                     whole.insert(&part.name);
                 }
             }
@@ -250,13 +260,14 @@ impl Stream {
             return Ok(None);
         }
         let mut found = Vec::new();
+        let is_before_break = rows.start < manifest.unbroken_from;
         for (part, rows) in
             overlapping(&manifest.parts[StreamTable::Records as usize], rows, |part: &&TablePart| part.rows)
         {
-            if part.is_gap() {
+            if part.is_gap() || is_before_break {
                 return Err(Failure::Permanent(format!(
-                    "this query needs records of the stream {} that were lost when an old copy of the shared store was \
-                     accepted: start it again from a later time",
+                    "this query needs records of the stream {} that have expired, are from before it was resumed, or were \
+                     lost when an old copy of the shared store was accepted: start it again from a later time",
                     self.name()
                 )));
             }
@@ -266,8 +277,10 @@ impl Stream {
             let mut table =
                 crate::objects::wait_on(runtime, self.stores.part(StreamTable::Records.key(self.id(), &part.name)))
                     .map_err(passing)?;
-            // A part that an earlier release wrote lacks the last column.
-            if columns.contains(&table.schema().fields().len()) {
+            // The part may have been written at another revision, or by a release that had no column of unknown keys.
+            let name_in =
+                |schema: &Schema, column: usize| schema.fields().get(column).map(|field| field.name().clone());
+            if columns.iter().any(|&column| name_in(table.schema(), column) != name_in(self.whole_schema(), column)) {
                 table = Arc::new(Table::join_as(self.whole_schema(), &[table], None)?);
             }
             for (block, rows) in overlapping(0..table.block_count(), rows, |&block| table.weight(block)) {

@@ -59,11 +59,11 @@ impl Stream {
 
     /// The highest serial of a partition's manifest that this node has read or written.
     pub(super) fn serial_seen(&self, partition: u32) -> u64 {
-        self.serials_seen[partition as usize].load(SeqCst)
+        self.state_of(partition).serial_seen.load(SeqCst)
     }
 
     pub(super) fn note_serial(&self, partition: u32, serial: u64) {
-        self.serials_seen[partition as usize].fetch_max(serial, SeqCst);
+        self.state_of(partition).serial_seen.fetch_max(serial, SeqCst);
     }
 
     /// Fails if a manifest has just been read whose `serial` is below `floor`, which was seen before that read began.

@@ -47,7 +47,7 @@ impl Stream {
             };
             let Some(first_row) = footer.value(FIRST_ROW_KEY).and_then(|it| it.parse::<u64>().ok()) else { continue };
             let (name, rows, bytes) = (name.to_owned(), footer.rows, footer.file_bytes);
-            files.push((first_row, serial, TablePart { name, rows, bytes, is_full: false, level: 0 }));
+            files.push((first_row, serial, TablePart::file(name, rows, bytes)));
         }
         // Of two files that start at one row, the earlier writer's was not committed, and the next file follows the other.
         files.sort_by_key(|&(first_row, serial, _)| (first_row, Reverse(serial)));

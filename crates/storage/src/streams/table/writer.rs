@@ -4,34 +4,21 @@
 //! After any failure the writer must be dropped, and its successor starts from what is stored.
 
 use std::collections::HashSet;
-use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
-use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stream::{Decision, Micros, Position, micros};
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::{Compression, Encoding};
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
-use parquet::schema::types::ColumnPath;
 
 use super::StreamTable;
-use super::manifest::{FULL_BYTES, Manifest, Merge, TablePart, merged, next_merge};
+use super::manifest::{Manifest, Merge, TablePart, close, merged, next_merge};
+use super::parquet_buffer::ParquetBuffer;
+use super::retention;
 use super::unlisted::first_row_entry;
 use crate::meta::Version;
 use crate::streams::recovery::Checkpoint;
 use crate::streams::{ChunkBuilder, ChunkRows, Stream, fenced_put};
-use crate::tables::{Table, finish_sealed};
-
-/// Each row group becomes one block of the table.
-const ROW_GROUP_ROWS: usize = 128 << 10;
-
-/// A column whose dictionary outgrows this is stored without one.
-const DICTIONARY_BYTES: usize = 64 << 10;
+use crate::tables::Table;
 
 /// How long a retired part is kept for a job that is still being planned, whose pin on it is not yet visible.
 const GRACE: Duration = Duration::from_secs(90);
@@ -71,8 +58,11 @@ impl TableWriter {
         let floor = stream.serial_seen(partition);
         let stored = stream.stores.runtime.block_on(stream.stores.meta.get(&stream.manifest_key(partition)))?;
         let decoded = stored.as_ref().map(|stored| Manifest::decode(&stored.value)).transpose()?;
-        let (manifest, accepted_losses) = decoded.unwrap_or_default();
+        let (mut manifest, accepted_losses): (Manifest, _) = decoded.unwrap_or_default();
         stream.stores.runtime.block_on(stream.check_serial(partition, manifest.serial, floor))?;
+        // A writer with an earlier revision would drop the later columns from the files that it merges.
+        stream.check_knows(manifest.revision)?;
+        manifest.revision = stream.revision();
         let (position, version) = (manifest.position, stored.map(|stored| stored.version));
         let mut writer = TableWriter {
             stream,
@@ -92,6 +82,7 @@ impl TableWriter {
             writer.manifest.retired.extend(names.map(|name| (kind, name, now)));
         }
         writer.manifest.epoch += 1;
+        writer.date_parts(now);
         writer.store_manifest()?;
         Ok(writer)
     }
@@ -118,7 +109,10 @@ impl TableWriter {
             in_gaps(&surviving[kind as usize]).saturating_sub(in_gaps(&self.manifest.parts[kind as usize]))
         });
         self.manifest.retired.retain(|(kind, name, _)| surviving[*kind as usize].iter().all(|it| it.name != *name));
+        // An expired index may hold files that are listed again. Those expire once more.
+        self.manifest.expired.clear();
         self.manifest.parts = surviving;
+        self.date_parts(now);
         self.accepted_losses = count;
         if records + rejected > 0 {
             let why = format!(
@@ -126,11 +120,53 @@ impl TableWriter {
                  and {rejected} of its rejected lines"
             );
             tracing::error!(stream = stream.name(), why, "the stream's tables go on without some rows");
-            let mut note = ChunkBuilder::new(&stream);
-            note.note_loss(self.position.offset, why);
-            self.buffer(&note.finish(self.position, now)?.0)?;
+            self.note_loss(why, now)?;
         }
         self.commit(now, check_store)
+    }
+
+    /// Moves past the decision that resumed the partition, unless the table has done so. Call it before any chunk is
+    /// added. The table has all that it will get of the chunks up to there, and a gap stands for the rest.
+    pub fn resume(
+        &mut self,
+        resumption: &Decision,
+        now: Micros,
+        check_store: impl Fn() -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let Some(loss) = resumption.loss.as_ref().filter(|_| self.position.seq < resumption.to.seq) else {
+            return Ok(());
+        };
+        let end = resumption.to.counts.rows();
+        if let mut lacking @ 1.. = end - self.rows() {
+            let parts = &mut self.manifest.parts[StreamTable::Records as usize];
+            close(parts);
+            lacking += parts.pop_if(|last| last.is_gap()).map_or(0, |gap| gap.rows);
+            parts.push(TablePart::gap(lacking));
+        }
+        if loss.is_break {
+            self.manifest.unbroken_from = end;
+        }
+        self.note_loss(loss.what.clone(), now)?;
+        self.position = resumption.to;
+        self.commit(now, check_store)
+    }
+
+    fn note_loss(&mut self, why: String, now: Micros) -> Result<(), Failure> {
+        let stream = self.stream.clone();
+        let mut note = ChunkBuilder::new(&stream);
+        note.note_loss(self.position.offset, why);
+        self.buffer(&note.finish(self.position, now)?.0)
+    }
+
+    fn date_parts(&mut self, now: Micros) {
+        for part in self.manifest.parts.iter_mut().flatten().filter(|part| !part.is_gap()) {
+            part.stored.get_or_insert((now, now));
+        }
+    }
+
+    /// How many records have been committed, with those that have expired or were lost.
+    pub fn rows(&self) -> u64 {
+        self.manifest.parts[StreamTable::Records as usize].iter().map(|part| part.rows).sum()
     }
 
     /// The position after the last committed chunk.
@@ -156,6 +192,7 @@ impl TableWriter {
     /// Adds the next chunk to what the next commit will hold.
     pub fn add(&mut self, decision: &Decision, rows: &ChunkRows) -> Result<(), Failure> {
         assert_eq!(decision.from.seq, self.position.seq, "a table takes each chunk once, in order");
+        self.stream.check_knows(decision.revision)?;
         self.buffer(rows)?;
         self.position = decision.to;
         self.is_in_backlog = rows.is_full;
@@ -170,7 +207,7 @@ impl TableWriter {
     }
 
     fn buffer(&mut self, rows: &ChunkRows) -> Result<(), Failure> {
-        let batches = rows.batches().map(|batch| (StreamTable::Records, batch));
+        let batches = rows.batches(&self.stream)?.map(|batch| (StreamTable::Records, batch));
         for (kind, batch) in batches.chain([(StreamTable::Rejected, Ok(rows.rejected.clone()))]) {
             let batch = batch?;
             match &mut self.buffers[kind as usize] {
@@ -201,7 +238,7 @@ impl TableWriter {
             let parts = &mut self.manifest.parts[kind as usize];
             // Full parts must stay a prefix of the list, so a large file after small ones waits to be merged with them.
             let is_full = bytes >= full_bytes && parts.iter().all(|part| part.is_full);
-            parts.push(TablePart { name, rows, bytes, is_full, level: 0 });
+            parts.push(TablePart { is_full, stored: Some((now, now)), ..TablePart::file(name, rows, bytes) });
         }
         check_store()?;
         written.iter().try_for_each(|key| self.check_landed(key))?;
@@ -210,8 +247,10 @@ impl TableWriter {
         let held_from =
             self.position.seq.saturating_sub(if self.is_in_backlog { FULL_CHUNKS_HELD } else { CHUNKS_HELD });
         self.stream.stores.cache.forget_before(self.stream.id(), self.partition, held_from);
+        let stored_since = retention::mergeable_since(self.stream.definition().retention, now);
         for kind in StreamTable::BOTH {
-            while let Some(merge) = next_merge(&self.manifest.parts[kind as usize], self.full_bytes()) {
+            retention::close_old(&mut self.manifest.parts[kind as usize], stored_since);
+            while let Some(merge) = next_merge(&self.manifest.parts[kind as usize], self.full_bytes(), stored_since) {
                 match self.merge(kind, &merge, now, &check_store) {
                     Err(Failure::Permanent(why)) => {
                         tracing::error!(stream = self.stream.name(), why, "cannot merge some of the table's files");
@@ -236,6 +275,8 @@ impl TableWriter {
             None => stream.stores.runtime.block_on(stream.store_definition())?,
         }
         let head = stream.stores.runtime.block_on(stream.head(self.partition))?.map(|(head, _)| head);
+        // A recovery must find the definition that the head was written by.
+        stream.check_knows(head.as_ref().map_or(0, |head| head.revision))?;
         // The fenced write comes after the read, so a checkpoint with a higher serial never has an earlier head.
         self.store_manifest()?;
         let checkpoint = Checkpoint { manifest: self.manifest.clone(), head };
@@ -251,12 +292,35 @@ impl TableWriter {
         self.check_landed(&self.stream.checkpoint_key(self.partition, serial))
     }
 
-    /// Whether [`TableWriter::collect_garbage`] might find something to delete.
-    pub fn has_garbage(&self, now: Micros) -> bool {
-        self.manifest.retired.iter().any(|&(_, _, since)| since + micros(GRACE) < now)
+    /// Takes the parts that have outlived the stream's retention out of the tables, but none that a continuous job needs.
+    pub fn expire(&mut self, now: Micros) -> Result<(), Failure> {
+        let Some(retention) = self.stream.definition().retention else { return Ok(()) };
+        let waiting = self.manifest.expired.len();
+        // While the shared store refuses deletions, the list must not grow for ever.
+        for kind in StreamTable::BOTH.into_iter().filter(|_| waiting < RETIRED_MAX) {
+            let parts = &mut self.manifest.parts[kind as usize];
+            let Some(mut rows) = retention::expired_rows(parts, now.saturating_sub(micros(retention))) else {
+                continue;
+            };
+            if kind == StreamTable::Records {
+                // A failure to read the pins or the decisions must not cost the writer its uncommitted rows.
+                let released = self.stream.stores.runtime.block_on(self.stream.release_rows(self.partition, rows));
+                let warn = |failure: &Failure| tracing::warn!(stream = self.stream.name(), %failure, "cannot apply the retention");
+                rows = released.inspect_err(warn).unwrap_or(0);
+            }
+            self.manifest
+                .expired
+                .extend(retention::remove_before(parts, rows).into_iter().map(|name| (kind, name, now)));
+        }
+        if self.manifest.expired.len() > waiting { self.store_manifest() } else { Ok(()) }
     }
 
-    /// Deletes the retired parts whose grace period ended before `now`, except those whose keys are `pinned`.
+    /// Whether [`TableWriter::collect_garbage`] might find something to delete.
+    pub fn has_garbage(&self, now: Micros) -> bool {
+        self.manifest.retired.iter().chain(&self.manifest.expired).any(|&(_, _, since)| since + micros(GRACE) < now)
+    }
+
+    /// Deletes the retired and expired parts whose grace period ended before `now`, except those whose keys are `pinned`.
     pub fn collect_garbage(&mut self, now: Micros, pinned: &HashSet<String>) -> Result<(), Failure> {
         self.checkpoint()?;
         let stores = &self.stream.stores;
@@ -269,6 +333,8 @@ impl TableWriter {
                 self.manifest.retired.push((kind, name, since));
             }
         }
+        let deleting = self.stream.delete_expired(self.partition, &mut self.manifest, now - micros(GRACE), pinned);
+        stores.runtime.block_on(deleting)?;
         self.store_manifest()
     }
 
@@ -276,9 +342,7 @@ impl TableWriter {
     /// indexes takes only the last few parts, and so leaves a damaged one behind by itself.
     fn leave_unmerged(&mut self, kind: StreamTable, merge: &Merge) -> Result<(), Failure> {
         let Merge::Files(range) = merge else { return Ok(()) };
-        for part in self.manifest.parts[kind as usize][..range.end].iter_mut().filter(|part| !part.is_full) {
-            (part.is_full, part.level) = (true, 0);
-        }
+        close(&mut self.manifest.parts[kind as usize][..range.end]);
         self.store_manifest()
     }
 
@@ -349,47 +413,4 @@ impl TableWriter {
         self.stream.note_serial(self.partition, self.manifest.serial);
         Ok(())
     }
-}
-
-/// A Parquet file that is being written, in memory.
-pub(super) struct ParquetBuffer {
-    writer: ArrowWriter<Vec<u8>>,
-    rows: u64,
-}
-
-impl ParquetBuffer {
-    pub(super) fn new(schema: &SchemaRef) -> Result<ParquetBuffer, Failure> {
-        let mut properties = WriterProperties::builder()
-            .set_compression(Compression::SNAPPY)
-            .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
-            .set_dictionary_page_size_limit(DICTIONARY_BYTES)
-            .set_statistics_enabled(EnabledStatistics::Chunk);
-        // Times in a log are nearly sorted and seldom repeat, so delta encoding is smaller and faster than a
-        // dictionary.
-        for time in schema.fields().iter().filter(|field| matches!(field.data_type(), DataType::Timestamp(..))) {
-            let column = ColumnPath::new(vec![time.name().clone()]);
-            properties = properties
-                .set_column_dictionary_enabled(column.clone(), false)
-                .set_column_encoding(column, Encoding::DELTA_BINARY_PACKED);
-        }
-        let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
-        let writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options).map_err(unwritable)?;
-        Ok(ParquetBuffer { writer, rows: 0 })
-    }
-
-    fn write(&mut self, batch: &RecordBatch) -> Result<(), Failure> {
-        self.rows += batch.num_rows() as u64;
-        self.writer.write(batch).map_err(unwritable)?;
-        // Long records would otherwise make a row group of any size.
-        if self.writer.in_progress_size() as u64 >= FULL_BYTES / 2 { self.writer.flush() } else { Ok(()) }
-            .map_err(unwritable)
-    }
-
-    pub(super) fn finish(self) -> Result<Bytes, Failure> {
-        finish_sealed(self.writer).map_err(unwritable)
-    }
-}
-
-fn unwritable(error: impl Display) -> Failure {
-    Failure::Permanent(format!("cannot write a stream's records as Parquet: {error}"))
 }

@@ -9,11 +9,13 @@ use arrow::compute::cast;
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Fields};
 use arrow::error::ArrowError;
+use firstlight_model::stream::EpochUnit;
 
 use super::json::{for_each_item, for_each_member};
 use super::spelling::{Meaning, Spelling, is_given_null};
-use super::sql_forms::{parse_float, parse_integer, would_alter};
+use super::sql_forms::{parse_epoch, parse_float, parse_integer, would_alter};
 use super::time_forms::date_readings;
+use crate::tables::column_names::find_field;
 
 /// The most values in one list. It bounds memory, since the three bytes `{},` make a NULL for each member of a struct.
 const LIST_CELLS_MAX: usize = 1 << 24;
@@ -28,6 +30,10 @@ pub struct ColumnBuilder {
     agrees_with_sql: bool,
     /// A value that was refused for having several meanings, and how to choose one.
     doubt: Option<(String, &'static str)>,
+    /// The unit of a timestamp that is written as a number.
+    epoch: Option<EpochUnit>,
+    /// If a struct's unknown keys make no record bad, the last one that it has left out.
+    left_out: Option<Option<String>>,
     is_valid: Vec<bool>,
     values: Values,
 }
@@ -45,6 +51,42 @@ enum Values {
 impl ColumnBuilder {
     pub fn new(data_type: &DataType) -> ColumnBuilder {
         ColumnBuilder::spelled(data_type, false, None)
+    }
+
+    /// A builder for a stream, which keeps the keys that a struct lacks elsewhere: see [`ColumnBuilder::take_left_out`].
+    pub fn of_stream(data_type: &DataType, epoch: Option<EpochUnit>) -> ColumnBuilder {
+        fn adapt(builder: &mut ColumnBuilder, epoch: Option<EpochUnit>) {
+            (builder.epoch, builder.left_out) = (epoch, Some(None));
+            builder.inner_mut().iter_mut().for_each(|inner| adapt(inner, epoch));
+        }
+        let mut builder = ColumnBuilder::new(data_type);
+        adapt(&mut builder, epoch);
+        builder
+    }
+
+    /// The path of a key that a struct in this column has left out since the last call, such as `.dest.zip`.
+    pub fn take_left_out(&mut self) -> Option<String> {
+        let own = self.left_out.as_mut().and_then(Option::take).map(|key| format!(".{key}"));
+        match &mut self.values {
+            Values::Lists { items, .. } => items.take_left_out(),
+            Values::Structs { fields, members } => fields.iter().zip(members).fold(own, |found, (field, member)| {
+                found.or(member.take_left_out().map(|path| format!(".{}{path}", field.name())))
+            }),
+            _ => None,
+        }
+    }
+
+    /// How many values it holds, at any depth.
+    pub fn cells(&mut self) -> usize {
+        self.len() + self.inner_mut().iter_mut().map(ColumnBuilder::cells).sum::<usize>()
+    }
+
+    fn inner_mut(&mut self) -> &mut [ColumnBuilder] {
+        match &mut self.values {
+            Values::Lists { items, .. } => std::slice::from_mut(items),
+            Values::Structs { members, .. } => members,
+            _ => &mut [],
+        }
     }
 
     /// If the type `is_inferred`, the builder refuses any value for which inference would have chosen another type, since
@@ -70,6 +112,8 @@ impl ColumnBuilder {
             spelling: spelling.cloned(),
             agrees_with_sql: spelling.is_none_or(|spelling| spelling.agrees_with_sql(data_type)),
             doubt: None,
+            epoch: None,
+            left_out: None,
             is_valid: Vec::new(),
             values,
         }
@@ -82,6 +126,10 @@ impl ColumnBuilder {
             Values::Structs { members, .. } => members.iter().find_map(ColumnBuilder::doubt),
             _ => self.doubt.as_ref(),
         }
+    }
+
+    pub fn is_of_stream(&self) -> bool {
+        self.left_out.is_some()
     }
 
     pub fn is_text(&self) -> bool {
@@ -145,12 +193,17 @@ impl ColumnBuilder {
         }
         let pushed = match &mut self.values {
             Values::Lists { items, offsets, .. } => items.push_items(trimmed).map(|end| offsets.push(end)),
-            Values::Structs { fields, members } => push_members(trimmed, fields, members, self.is_valid.len()),
+            Values::Structs { fields, members } => {
+                push_members(trimmed, fields, members, self.is_valid.len(), self.left_out.as_mut())
+            }
             Values::Texts { bytes, offsets } => {
                 bytes.extend_from_slice(text.as_bytes());
                 i32::try_from(bytes.len()).ok().map(|end| offsets.push(end))
             }
-            Values::Integers(values) => parse_integer(data_type, trimmed).map(|value| values.push(value)),
+            Values::Integers(values) => {
+                let as_number = self.epoch.and_then(|unit| parse_epoch(data_type, unit, trimmed));
+                as_number.or_else(|| parse_integer(data_type, trimmed)).map(|value| values.push(value))
+            }
             Values::Floats(values) => parse_float(data_type, trimmed).map(|value| values.push(value)),
             Values::Decimals { values, .. } if data_type == &DataType::UInt64 => {
                 trimmed.parse::<u64>().ok().map(|value| values.push(value.into()))
@@ -165,7 +218,8 @@ impl ColumnBuilder {
     /// Adds all the items of a JSON array or none, and returns the offset after them.
     fn push_items(&mut self, array: &str) -> Option<i32> {
         let (start, mut all_fit) = (self.len(), true);
-        let end_max = start + LIST_CELLS_MAX / cells_of(&self.data_type);
+        // A stream's batch ends long before the limit, which therefore bounds its lists together, however they are nested.
+        let end_max = if self.is_of_stream() { 0 } else { start } + LIST_CELLS_MAX / cells_of(&self.data_type);
         let parsed = for_each_item(array, |item| {
             all_fit = all_fit && self.len() < end_max && self.push(item.as_ref().map(|item| item.text.as_ref()));
         });
@@ -221,16 +275,31 @@ impl ColumnBuilder {
     }
 }
 
-/// Parses a JSON object into row `row` of all its `members` or of none. A key that is no member would be lost, so it fails.
-fn push_members(object: &str, fields: &Fields, members: &mut [ColumnBuilder], row: usize) -> Option<()> {
+/// Parses a JSON object into row `row` of all its `members` or of none. A key that is no member would be lost, so it
+/// fails, unless it can be noted as `left_out`.
+fn push_members(
+    object: &str,
+    fields: &Fields,
+    members: &mut [ColumnBuilder],
+    row: usize,
+    mut left_out: Option<&mut Option<String>>,
+) -> Option<()> {
     let mut all_fit = true;
-    let parsed = for_each_member(object.as_bytes(), |key, value| match fields.find(key) {
-        Some((position, _)) => {
+    let parsed = for_each_member(object.as_bytes(), |key, value| match (fields.find(key), left_out.as_deref_mut()) {
+        (Some((position, _)), left_out) => {
+            left_out.filter(|_| members[position].len() > row).into_iter().for_each(|it| *it = Some(key.to_owned()));
             // If a key is repeated, its last value wins.
             members[position].resize(row);
             all_fit &= members[position].push(value.as_ref().map(|value| value.text.as_ref()));
         }
-        None => all_fit &= value.is_none(),
+        // As among a stream's columns, a member takes a key in another case, unless it already has a value.
+        (None, Some(left_out)) => match find_field(fields, key) {
+            Some((position, _)) if members[position].len() == row => {
+                all_fit &= members[position].push(value.as_ref().map(|value| value.text.as_ref()));
+            }
+            _ => *left_out = Some(key.to_owned()),
+        },
+        (None, None) => all_fit &= value.is_none(),
     });
     let is_pushed = parsed.is_ok() && all_fit;
     members.iter_mut().for_each(|member| member.resize(row + usize::from(is_pushed)));

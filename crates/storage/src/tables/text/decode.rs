@@ -277,6 +277,11 @@ fn type_mismatch(column: &ColumnBuilder, name: &str, text: Option<&str>) -> Stri
         time if has_more_digits_than(time, &shown) && parse_integer(time, shown.trim_ascii()).is_some() => {
             format!("has more digits than its {type_name} holds (TIMESTAMP_NS holds nine, and VARCHAR all)")
         }
+        DataType::Timestamp(..) if column.is_of_stream() && shown.parse::<f64>().is_ok() => {
+            format!(
+                "is not of type {type_name}: a number needs the stream's --epoch, in the unit that it is written in"
+            )
+        }
         DataType::Timestamp(TimeUnit::Nanosecond, _) => {
             "is no time from 1678 to 2261, which is all that a column with nanoseconds holds".to_owned()
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, StringBuilder};
 use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
-use firstlight_model::stream::UnknownKeys;
+use firstlight_model::stream::{EpochUnit, UnknownKeys};
 
 use super::SHOWN_CHARACTERS;
 use super::column::ColumnBuilder;
@@ -16,6 +16,8 @@ use super::unknown_members::unknown_members;
 pub struct JsonColumns {
     names: Vec<String>,
     columns: Vec<Option<ColumnBuilder>>,
+    /// The positions of the lists and structs.
+    nested: Vec<usize>,
     /// The column that no record may leave null.
     required: usize,
     rows: usize,
@@ -24,12 +26,15 @@ pub struct JsonColumns {
 }
 
 impl JsonColumns {
-    pub fn new(schema: &Schema, required: usize) -> JsonColumns {
+    pub fn new(schema: &Schema, required: usize, epoch: Option<EpochUnit>) -> JsonColumns {
         let names = schema.fields().iter().map(|field| field.name().clone()).collect();
-        let columns = schema.fields().iter().map(|field| Some(ColumnBuilder::new(field.data_type()))).collect();
+        let columns =
+            schema.fields().iter().map(|field| Some(ColumnBuilder::of_stream(field.data_type(), epoch))).collect();
+        let nested = (0..schema.fields().len()).filter(|&at| schema.field(at).data_type().is_nested()).collect();
         JsonColumns {
             names,
             columns,
+            nested,
             required,
             rows: 0,
             unknown_members: StringBuilder::new(),
@@ -39,6 +44,12 @@ impl JsonColumns {
 
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    /// About how much memory the lists and structs take, apart from their text. A missing member takes its full width.
+    pub fn nested_bytes(&mut self) -> usize {
+        let cells = self.nested.iter().filter_map(|&at| self.columns[at].as_mut().map(ColumnBuilder::cells));
+        cells.sum::<usize>() * size_of::<i64>()
     }
 
     /// The keys of all the members that have gone into the last column.
@@ -61,7 +72,16 @@ impl JsonColumns {
         // Roll back a bad record's values, and fill a good one's missing keys with nulls.
         let rows = self.rows;
         self.columns.iter_mut().flatten().filter(|column| column.len() != rows).for_each(|column| column.resize(rows));
-        let unknown = pushed?.then(|| unknown_members(record, &self.names, &mut self.unknown_keys));
+        let mut incomplete = Vec::new();
+        for &at in &self.nested {
+            let left_out = self.columns[at].as_mut().and_then(ColumnBuilder::take_left_out);
+            if let Some(path) = left_out.filter(|_| pushed.is_ok()) {
+                self.unknown_keys.note(&format!("{}{path}", self.names[at]));
+                incomplete.push(at);
+            }
+        }
+        let has_unknown = pushed? || !incomplete.is_empty();
+        let unknown = has_unknown.then(|| unknown_members(record, &self.names, &incomplete, &mut self.unknown_keys));
         // The record has been parsed once, so this cannot fail. If it did, keeping all of the record would lose nothing.
         let whole = |_| Some(String::from_utf8_lossy(record).into_owned());
         self.unknown_members.append_option(unknown.and_then(|members| members.unwrap_or_else(whole)));

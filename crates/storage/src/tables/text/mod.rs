@@ -37,6 +37,7 @@ mod syntax;
 mod time_forms;
 mod unknown_members;
 
+pub use self::column::cells_of;
 pub use self::decode::open;
 pub use self::inferred_columns::InferredColumns;
 pub use self::inspect::inspect;

@@ -1,9 +1,10 @@
 //! Parses values that are in SQL's own forms, and tells when a type would alter one.
 
-use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime};
-use arrow::datatypes::{DataType, Date32Type, Time64MicrosecondType, Time64NanosecondType, TimeUnit};
+use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime};
+use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType, Time64NanosecondType, TimeUnit};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, as_date};
 use chrono::{NaiveDate, Utc};
+use firstlight_model::stream::EpochUnit;
 
 use super::time_forms::is_time_of_day;
 
@@ -79,6 +80,24 @@ pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
         DataType::Timestamp(..) => usual_timestamp(text.as_bytes())
             .or_else(|| string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())),
         _ => None,
+    }
+}
+
+/// Parses a number of `unit`s since 1970, if the type is a timestamp that can hold it. Finer digits are dropped.
+pub fn parse_epoch(data_type: &DataType, unit: EpochUnit, text: &str) -> Option<i64> {
+    /// The years 1 to 9999. A time beyond them was written in another unit.
+    const CALENDAR_MICROS: std::ops::Range<i64> = -62_135_596_800_000_000..253_402_300_800_000_000;
+    let DataType::Timestamp(held, _) = data_type else { return None };
+    let places = unit.places_to_nanoseconds();
+    let nanoseconds = match text.parse::<i64>() {
+        Ok(whole) => i128::from(whole) * 10_i128.pow(places as u32),
+        // A float would round the fraction, so it only tells that the text is a number of a sane size.
+        Err(_) if text.parse::<f64>().ok()?.abs() < 1e22 => parse_decimal::<Decimal128Type>(text, 38, places).ok()?,
+        Err(_) => return None,
+    };
+    match held {
+        TimeUnit::Nanosecond => nanoseconds.try_into().ok(),
+        _ => nanoseconds.div_euclid(1000).try_into().ok().filter(|micros| CALENDAR_MICROS.contains(micros)),
     }
 }
 

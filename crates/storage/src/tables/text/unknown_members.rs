@@ -11,10 +11,12 @@ use serde_json::value::RawValue;
 use super::json::JsonText;
 use crate::tables::column_names::position_of;
 
-/// One JSON object of the members that went into none of `columns`, if any did. Their keys are noted in `keys`.
+/// One JSON object of the members that went into none of `columns`, if any did. Their keys are noted in `keys`. The
+/// columns at the positions `incomplete` took only part of their members, which are therefore kept whole.
 pub fn unknown_members(
     record: &[u8],
     columns: &[String],
+    incomplete: &[usize],
     keys: &mut UnknownKeys,
 ) -> serde_json::Result<Option<String>> {
     let members = serde_json::Deserializer::from_slice(record).deserialize_map(RawMembers)?;
@@ -27,8 +29,11 @@ pub fn unknown_members(
     let mut object = String::new();
     for ((key, value), position) in placed() {
         // A column takes the first key that matches it in another case, unless one matches exactly.
-        if !position.is_some_and(|at| columns[at] == *key || !std::mem::replace(&mut is_taken[at], true)) {
+        let is_unknown = !position.is_some_and(|at| columns[at] == *key || !std::mem::replace(&mut is_taken[at], true));
+        if is_unknown {
             keys.note(key);
+        }
+        if is_unknown || position.is_some_and(|at| incomplete.contains(&at)) {
             object.extend([if object.is_empty() { "{" } else { "," }, &serde_json::to_string(key)?, ":", value.get()]);
         }
     }

@@ -1,12 +1,15 @@
 //! `firstlight stream`: the streams that a cluster takes records into.
 
+mod options;
+
+use std::io::{IsTerminal, stderr, stdin};
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::Result;
-use firstlight_model::stream::{StreamDefinition, StreamStatus};
-use humantime::parse_duration;
+use anyhow::{Result, ensure};
+use firstlight_client::Client;
+use firstlight_model::stream::{Resumed, StreamStatus};
 
+use self::options::{AlterOptions, CreateOptions};
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table, counted, grouped};
 use crate::send::{Position, send};
@@ -23,31 +26,27 @@ pub enum StreamCommand {
         name: String,
         #[command(flatten)]
         remote: Remote,
-        /// The stream's columns
-        #[arg(long, value_name = "\"col TYPE, ...\"")]
-        schema: String,
-        /// The TIMESTAMP column that says when each record happened
-        #[arg(long, value_name = "COL")]
-        time: String,
-        /// How far out of order a record may be, and still count in its window
-        #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
-        lateness: Duration,
-        /// How many partitions the stream's log has [default: 4]
-        #[arg(long, value_name = "N", conflicts_with = "topic")]
-        partitions: Option<u32>,
-        /// Read this existing Kafka topic, which has one JSON object in each message
-        #[arg(long)]
-        topic: Option<String>,
-        /// How far ahead of its arrival a record may be dated, and not be marked `future` [default: 1m]
-        #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
-        ahead: Option<Duration>,
-        /// How long the whole stream must be silent before the watermark moves on to the present [default: 5s, and
-        /// after old records as much longer as they were old]
-        #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
-        idle: Option<Duration>,
-        /// How far back a new query can start [default: 7days]
-        #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
-        history: Option<Duration>,
+        #[command(flatten)]
+        options: Box<CreateOptions>,
+    },
+    /// Add columns to a stream, or change its lateness or its retention. Its records and its queries stay
+    #[command(after_help = "Examples:
+  firstlight stream alter scans --add-columns \"bay INTEGER, sorter VARCHAR\"
+  firstlight stream alter scans --lateness 1m --retention 90days")]
+    Alter {
+        /// The stream
+        name: String,
+        #[command(flatten)]
+        remote: Remote,
+        #[command(flatten)]
+        options: AlterOptions,
+    },
+    /// Let a stream that has stopped go on without what it has lost, and say what that is
+    Resume {
+        /// The stream
+        name: String,
+        #[command(flatten)]
+        remote: Remote,
     },
     /// Send JSON lines from standard input. Each counts once, whichever nodes fail meanwhile
     #[command(after_help = "Example:\n  tail -F scans.jsonl | firstlight stream send scans")]
@@ -86,21 +85,26 @@ pub enum StreamCommand {
         name: String,
         #[command(flatten)]
         remote: Remote,
+        /// Do not ask first, even at a terminal
+        #[arg(long)]
+        yes: bool,
     },
 }
 
 impl StreamCommand {
     pub async fn run(self) -> Result<ExitCode> {
         let printed = match self {
-            StreamCommand::Create { name, remote, schema, time, lateness, partitions, topic, ahead, idle, history } => {
-                let ahead = ahead.unwrap_or_else(StreamDefinition::default_ahead);
-                let history = history.unwrap_or_else(StreamDefinition::default_history);
-                let definition = StreamDefinition { schema, time, lateness, partitions, topic, ahead, idle, history };
-                let stream = remote.client()?.create_stream(&name, &definition).await?;
+            StreamCommand::Create { name, remote, options } => {
+                let stream = remote.client()?.create_stream(&name, &options.into_definition()?).await?;
                 warn(&stream);
                 let partitions = counted(stream.partitions.len() as u64, "partition");
                 output::print([format!("Created the stream {}, with {partitions}.", stream.name)])
             }
+            StreamCommand::Alter { name, remote, options } => {
+                let stream = remote.client()?.alter_stream(&name, &options.into()).await?;
+                output::print([format!("Altered the stream {}.", stream.name)])
+            }
+            StreamCommand::Resume { name, remote } => output::print(resume(&remote.client()?, &name).await?),
             StreamCommand::Send { name, remote, resume } => {
                 return send(&remote.client()?, &name, resume.unwrap_or_default()).await;
             }
@@ -116,13 +120,43 @@ impl StreamCommand {
                 let name = stream.name;
                 output::print([format!("Recovered the stream {name}. Its table is catching up with its log.")])
             }
-            StreamCommand::Drop { name, remote } => {
-                remote.client()?.drop_stream(&name).await?;
+            StreamCommand::Drop { name, remote, yes } => {
+                let client = remote.client()?;
+                if !yes && stdin().is_terminal() && stderr().is_terminal() {
+                    confirm_drop(&client.stream(&name).await?)?;
+                }
+                client.drop_stream(&name).await?;
                 output::print([format!("Dropped the stream {name}.")])
             }
         };
         printed.map(|()| ExitCode::SUCCESS)
     }
+}
+
+async fn resume(client: &Client, name: &str) -> Result<Vec<String>> {
+    let has_stopped = client.stream(name).await?.partitions.iter().any(|partition| partition.halted.is_some());
+    let Resumed { lost } = client.resume_stream(name).await?;
+    let heading = match (has_stopped, lost.is_empty()) {
+        (true, _) => {
+            format!("Resumed the stream {name}. Submit its continuous queries again. It has gone on without this:")
+        }
+        (false, true) => format!("The stream {name} has not stopped."),
+        (false, false) => format!("The stream {name} is running. When it was last resumed, it went on without this:"),
+    };
+    Ok([heading].into_iter().chain(lost.iter().map(|what| format!("  {what}."))).collect())
+}
+
+/// Fails unless the stream has no record, or the person at the terminal agrees to lose them.
+fn confirm_drop(StreamStatus { name, records, partitions, .. }: &StreamStatus) -> Result<()> {
+    let records = records.rows() + records.rejected;
+    if records == 0 && partitions.iter().all(|partition| partition.lag_messages == Some(0)) {
+        return Ok(());
+    }
+    eprint!("The stream {name} has had {}. Delete it and its tables for good? [y/N] ", counted(records, "record"));
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "the stream {name} was not dropped");
+    Ok(())
 }
 
 fn warn(stream: &StreamStatus) {

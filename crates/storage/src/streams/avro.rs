@@ -1,0 +1,264 @@
+//! Turns a topic's Avro messages into JSON, so that their values become columns by the same rules as any other record's.
+//!
+//! Invariant: a replay gives each message the same fate. A registry never changes the schema that has an id, and a
+//! chunk's decision lists the ids that it did not know. While the registry cannot be asked, the chunk waits.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayData, AsArray, RecordBatch, StructArray, UnionArray};
+use arrow::datatypes::{DataType, Field, FieldRef, Float32Type, Float64Type};
+use arrow::error::ArrowError;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use arrow_avro::reader::{Decoder, DecoderMode, ReaderBuilder};
+use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaStore};
+use firstlight_model::Failure;
+use firstlight_model::stream::{MessageFormat, StreamDefinition};
+
+use super::Stream;
+use super::log::SchemaRegistry;
+
+/// Messages are decoded together, up to this many or this much.
+const BATCH_MESSAGES: usize = 1024;
+const BATCH_BYTES: usize = 256 << 10;
+
+/// A chunk ends once it has met this many schemas, since a message that is no Avro may name any.
+const SCHEMAS_MAX: usize = 64;
+
+/// A schema's id in the registry, or `None` for the stream's own schema.
+type SchemaId = Option<u32>;
+
+/// The schema id in the five bytes that a registry's clients put before a message, and the rest of that message.
+pub(super) fn without_header(payload: &[u8]) -> Option<(u32, &[u8])> {
+    let (&[0, a, b, c, d], rest) = payload.split_first_chunk()? else { return None };
+    Some((u32::from_be_bytes([a, b, c, d]), rest))
+}
+
+/// Fails if a stream in Avro would have no schema for its messages.
+pub(super) async fn check_usable(
+    definition: &StreamDefinition,
+    registry: Option<&SchemaRegistry>,
+) -> Result<(), Failure> {
+    match (definition.format, &definition.avro_schema, registry) {
+        (MessageFormat::Json, ..) => Ok(()),
+        (_, Some(schema), _) => {
+            decoder_of(schema).map(drop).map_err(|why| Failure::Permanent(format!("--avro-schema: {why}")))
+        }
+        (_, None, Some(registry)) => registry.check().await,
+        (_, None, None) => Err(Failure::Permanent(no_registry())),
+    }
+}
+
+fn no_registry() -> String {
+    "Avro needs --avro-schema, or schema.registry.url in the nodes' --kafka-properties".to_owned()
+}
+
+/// One chunk's messages that wait to be decoded. Each has a `Tag` of the caller's.
+pub(super) struct AvroMessages<'a, Tag> {
+    stream: &'a Stream,
+    /// The schemas that have been met, or `None` for one that the registry does not know.
+    schemas: HashMap<SchemaId, Option<WriterSchema>>,
+    is_replay: bool,
+    waiting: Vec<(Tag, Vec<u8>)>,
+    waiting_bytes: usize,
+}
+
+struct WriterSchema {
+    text: Arc<str>,
+    decoder: Result<Decoder, String>,
+}
+
+impl<'a, Tag> AvroMessages<'a, Tag> {
+    pub(super) fn new(stream: &'a Stream) -> Self {
+        AvroMessages { stream, schemas: HashMap::new(), is_replay: false, waiting: Vec::new(), waiting_bytes: 0 }
+    }
+
+    /// Takes just these schemas to be unknown, whatever the registry says now.
+    pub(super) fn replay_with(&mut self, unknown: &[u32]) {
+        self.schemas.extend(unknown.iter().map(|&id| (Some(id), None)));
+        self.is_replay = true;
+    }
+
+    pub(super) fn unknown_schemas(&self) -> Vec<u32> {
+        self.schemas.iter().filter(|(_, schema)| schema.is_none()).filter_map(|(&id, _)| id).collect()
+    }
+
+    /// Whether the chunk should end here.
+    pub(super) fn is_full(&self) -> bool {
+        self.schemas.len() >= SCHEMAS_MAX
+    }
+
+    /// Whether it is time to [decode](Self::decode).
+    pub(super) fn has_batch(&self) -> bool {
+        self.waiting.len() >= BATCH_MESSAGES || self.waiting_bytes >= BATCH_BYTES
+    }
+
+    /// Adds a message. It blocks if the message's schema must be fetched.
+    pub(super) fn push(&mut self, tag: Tag, payload: &[u8]) -> Result<(), Failure> {
+        if let Some((id, _)) = self.split(payload).filter(|(id, _)| !self.schemas.contains_key(id)) {
+            let schema = self.fetch(id)?.map(|text| WriterSchema { decoder: decoder_of(&text), text });
+            self.schemas.insert(id, schema);
+        }
+        self.waiting_bytes += payload.len();
+        self.waiting.push((tag, payload.to_owned()));
+        Ok(())
+    }
+
+    /// The waiting messages in order, each with its JSON or why it has none.
+    pub(super) fn decode(&mut self) -> Vec<Decoded<Tag>> {
+        let (waiting, mut by_schema) =
+            (std::mem::take(&mut self.waiting), HashMap::<SchemaId, (Vec<usize>, Vec<&[u8]>)>::new());
+        self.waiting_bytes = 0;
+        for (place, (id, datum)) in waiting.iter().enumerate().filter_map(|(at, it)| Some((at, self.split(&it.1)?))) {
+            let (places, datums) = by_schema.entry(id).or_default();
+            places.push(place);
+            datums.push(datum);
+        }
+        let mut results = Vec::from_iter(waiting.iter().map(|_| None));
+        for (id, (places, datums)) in by_schema {
+            let decoded = match self.schemas.get_mut(&id).and_then(Option::as_mut) {
+                Some(schema) => schema.decode(&datums),
+                None => vec![Err(format!("the schema registry has no Avro schema {}", id.unwrap_or(0))); datums.len()],
+            };
+            places.into_iter().zip(decoded).for_each(|(place, result)| results[place] = Some(result));
+        }
+        let headless = || Err("it does not start with a schema registry's five bytes".to_owned());
+        waiting
+            .into_iter()
+            .zip(results)
+            .map(|((tag, payload), json)| (tag, payload, json.unwrap_or_else(headless)))
+            .collect()
+    }
+
+    fn split<'m>(&self, payload: &'m [u8]) -> Option<(SchemaId, &'m [u8])> {
+        match self.stream.definition().avro_schema {
+            Some(_) => Some((None, payload)),
+            None => without_header(payload).map(|(id, datum)| (Some(id), datum)),
+        }
+    }
+
+    fn fetch(&self, id: SchemaId) -> Result<Option<Arc<str>>, Failure> {
+        let Some(id) = id else { return Ok(self.stream.definition().avro_schema.as_deref().map(Arc::from)) };
+        let registry = self.stream.log_store.backend().registry().ok_or_else(|| Failure::Transient(no_registry()))?;
+        match registry.avro_schema(id)? {
+            None if self.is_replay => {
+                Err(Failure::Transient(format!("the schema registry has lost the schema {id}: restore it")))
+            }
+            found => Ok(found),
+        }
+    }
+}
+
+/// A message's tag, its bytes, and its JSON or why it has none.
+pub(super) type Decoded<Tag> = (Tag, Vec<u8>, Result<Vec<u8>, String>);
+
+impl WriterSchema {
+    /// A decoder cannot take back a bad record's values. So it is replaced, and each half of its batch is tried again.
+    fn decode(&mut self, datums: &[&[u8]]) -> Vec<Result<Vec<u8>, String>> {
+        let decoder = match &mut self.decoder {
+            Ok(decoder) => decoder,
+            Err(why) => return vec![Err(why.clone()); datums.len()],
+        };
+        let decoded = catch_unwind(AssertUnwindSafe(|| to_json(decoder, datums)));
+        let why = match decoded {
+            Ok(Ok(records)) => return records.into_iter().map(Ok).collect(),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "a value is out of range".to_owned(),
+        };
+        self.decoder = decoder_of(&self.text);
+        match datums.split_at(datums.len() / 2) {
+            ([], _) => vec![Err(format!("it is no Avro record of its schema ({why})"))],
+            (first, second) => [self.decode(first), self.decode(second)].concat(),
+        }
+    }
+}
+
+fn decoder_of(schema: &str) -> Result<Decoder, String> {
+    let build = || {
+        let mut store = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
+        store.set(Fingerprint::Id(0), AvroSchema::new(schema.to_owned()))?;
+        let builder =
+            ReaderBuilder::new().with_batch_size(BATCH_MESSAGES).with_decoder_mode(DecoderMode::UnframedDatum);
+        builder.with_writer_schema_store(store).build_decoder()
+    };
+    build().map_err(|error| format!("its Avro schema cannot be used ({error})"))
+}
+
+fn to_json(decoder: &mut Decoder, datums: &[&[u8]]) -> Result<Vec<Vec<u8>>, ArrowError> {
+    let invalid = |why: &str| ArrowError::ParseError(why.to_owned());
+    for datum in datums {
+        if decoder.decode(datum)? < datum.len() {
+            return Err(invalid("bytes are left over"));
+        }
+    }
+    let batch = decoder.flush()?.filter(|batch: &RecordBatch| batch.num_rows() == datums.len());
+    let records = StructArray::from(batch.ok_or_else(|| invalid("it is empty"))?);
+    // Five bytes can be a list of two billion nulls.
+    if longest(&records.to_data()) > datums.iter().map(|datum| datum.len() + 1).sum() {
+        return Err(invalid("a list has more items than the message has bytes"));
+    }
+    let field = Arc::new(Field::new("record", records.data_type().clone(), false));
+    let options = EncoderOptions::default().with_encoder_factory(Arc::new(AvroValues));
+    let mut encoder = make_encoder(&field, &records, &options)?;
+    let encode = |row| {
+        let mut json = Vec::new();
+        encoder.encode(row, &mut json);
+        json
+    };
+    Ok((0..records.len()).map(encode).collect())
+}
+
+fn longest(array: &ArrayData) -> usize {
+    array.child_data().iter().map(longest).fold(array.len(), usize::max)
+}
+
+/// Writes what Arrow's JSON lacks: a union as the value that it holds, and a float that is not finite as text.
+#[derive(Debug)]
+struct AvroValues;
+
+struct EncodeWith<Encode>(Encode);
+
+impl<Encode: FnMut(usize, &mut Vec<u8>)> Encoder for EncodeWith<Encode> {
+    fn encode(&mut self, row: usize, json: &mut Vec<u8>) {
+        (self.0)(row, json);
+    }
+}
+
+impl EncoderFactory for AvroValues {
+    fn make_default_encoder<'a>(
+        &self,
+        _: &'a FieldRef,
+        array: &'a dyn Array,
+        options: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let float = |value: f64, json: &mut Vec<u8>| match serde_json::Number::from_f64(value) {
+            Some(number) => json.extend(number.to_string().bytes()),
+            None => json.extend(format!("\"{value}\"").bytes()),
+        };
+        let encoder: Box<dyn Encoder> = match array.data_type() {
+            DataType::Float32 if array.as_primitive::<Float32Type>().values().iter().any(|it| !it.is_finite()) => {
+                let values = array.as_primitive::<Float32Type>();
+                // By way of its text, a float gains no digits.
+                Box::new(EncodeWith(move |row, json: &mut _| {
+                    float(values.value(row).to_string().parse().unwrap_or(f64::NAN), json)
+                }))
+            }
+            DataType::Float64 if array.as_primitive::<Float64Type>().values().iter().any(|it| !it.is_finite()) => {
+                let values = array.as_primitive::<Float64Type>();
+                Box::new(EncodeWith(move |row, json: &mut _| float(values.value(row), json)))
+            }
+            DataType::Union(fields, _) => {
+                let union: &UnionArray = array.as_union();
+                let branch = |(id, field)| Ok((id, make_encoder(field, union.child(id), options)?));
+                let mut branches = fields.iter().map(branch).collect::<Result<HashMap<_, _>, ArrowError>>()?;
+                Box::new(EncodeWith(move |row, json: &mut _| {
+                    let branch = branches.get_mut(&union.type_id(row));
+                    branch.into_iter().for_each(|branch| branch.encode(union.value_offset(row), json));
+                }))
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(NullableEncoder::new(encoder, array.logical_nulls())))
+    }
+}

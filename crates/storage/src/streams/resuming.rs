@@ -1,0 +1,155 @@
+//! Lets a stream that has halted go on, once its operator has accepted what was lost.
+//!
+//! A resumption is a revision of the stream. Each halted partition's new sequencer fences the table's writer, and then
+//! stores one decision that carries the partition over the loss, from where its *table* ends.
+//!
+//! Invariant: no record reaches the table twice, and none that the log still holds is passed over, unless the topic was
+//! written anew below the offset that had been reached. If the table's rows no longer match the earlier chunks, that
+//! decision is a break.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use firstlight_model::Failure;
+use firstlight_model::stream::{Decision, Head, Loss, Micros, Position};
+use futures::{StreamExt, TryStreamExt};
+
+use super::altering::POLL_PERIOD;
+use super::entry::PartitionStart;
+use super::{Salvage, Stream, StreamEntry, Streams, TableWriter};
+
+/// How long a resumption waits for the table to take in what a halted partition can still give it.
+const TABLING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The most offsets by which a stream's own log is filled up again after it has been cut short.
+const PADDING_MAX: u64 = 1 << 20;
+const APPENDS_AT_ONCE: usize = 64;
+
+/// A head holds this many of the salvaged batches' keys, which are the latest.
+const KEYS_MAX: usize = 4096;
+
+impl Streams {
+    /// Resumes a stream's halted partitions, if it has any. Returns what was lost at its last resumption.
+    pub async fn resume(&self, stream: &Stream) -> Result<Vec<String>, Failure> {
+        let found = self.logs()?.backend().describe(&stream.entry.topic().name).await?;
+        let is_replaced = stream.replaced(found).is_some();
+        let refuse = |why| Err(Failure::Permanent(format!("the stream {} cannot be resumed: {why}", stream.name())));
+        if let Some(why) = stream.outgrown(found) {
+            return refuse(why);
+        } else if is_replaced && stream.definition().topic.is_none() {
+            return refuse("its own topic has been replaced. Its table can still be queried".to_owned());
+        } else if found.partitions < stream.partitions() {
+            return refuse(format!("give its topic {} partitions again first", stream.partitions()));
+        }
+        let is_halted = stream.wait_for_halted_tables().await?;
+        let resume = |entry: &StreamEntry| {
+            let mut next = entry.next();
+            next.resumed = next.revision;
+            if is_replaced && entry.topic_id != found.id {
+                (next.topic_id, next.topic_replaced) = (found.id, next.revision);
+                next.starts = vec![Some(PartitionStart::WHOLE); entry.partitions as usize];
+            }
+            Ok((is_halted || next.topic_id != entry.topic_id).then_some(next))
+        };
+        let stream = self.revise(stream, resume).await?;
+        let heads = stream.wait_until_adopted().await?;
+        if let Some(why) = heads.iter().find_map(|head| head.halted.as_ref()) {
+            return Err(Failure::Transient(format!("the stream {} is still stopped: {why}", stream.name())));
+        }
+        let decisions = heads.into_iter().filter_map(|head| head.resumption);
+        Ok(decisions.filter(|it| it.revision >= stream.entry.resumed).filter_map(|it| Some(it.loss?.what)).collect())
+    }
+}
+
+impl Stream {
+    /// Gives the halted partitions' tables a moment to take in all that they can. Returns whether there are any.
+    async fn wait_for_halted_tables(&self) -> Result<bool, Failure> {
+        let (began, heads) = (Instant::now(), self.heads().await?);
+        let halted = Vec::from_iter(
+            (0..).zip(heads).filter_map(|(at, head)| Some((at, head.filter(|it| it.halted.is_some())?))),
+        );
+        for (partition, head) in &halted {
+            let log_end =
+                if self.definition().topic.is_none() { Some(self.log(*partition).bounds().await?.1) } else { None };
+            let is_done =
+                |tabled: Position| log_end.map_or(tabled.counts == head.position.counts, |end| tabled.offset >= end);
+            while began.elapsed() < TABLING_TIMEOUT && !is_done(self.table_positions().await?[*partition as usize]) {
+                tokio::time::sleep(POLL_PERIOD).await;
+            }
+        }
+        Ok(!halted.is_empty())
+    }
+
+    /// Whether a partition's `head` is from before a resumption that applies to it.
+    pub fn must_resume(&self, head: &Head) -> bool {
+        head.revision < if head.halted.is_some() { self.entry.resumed } else { self.entry.topic_replaced }
+    }
+
+    /// The decision that resumes a partition. `None` if its table must first take more from its log. It blocks.
+    pub fn resumption(
+        self: &Arc<Self>,
+        partition: u32,
+        head: &Head,
+        clock: Micros,
+    ) -> Result<Option<Decision>, Failure> {
+        let (runtime, log, from) = (&self.stores.runtime, self.log(partition), head.position);
+        // From this claim on, the table stays as it is until the head has this revision.
+        let writer = TableWriter::claim(self.clone(), partition, clock)?;
+        let (tabled, tabled_rows) = (writer.committed(), writer.rows());
+        let ((first, held_end), end) = (runtime.block_on(log.bounds())?, runtime.block_on(log.confirm_end())?);
+        let cause = head.halted.as_deref().map_or("its topic was deleted and created again", first_sentence);
+        let mut decision = Decision::plain(from, from, clock, self.revision());
+        let mut is_break = tabled.counts != from.counts;
+
+        let offset = if head.revision < self.entry.topic_replaced {
+            first
+        } else if self.definition().topic.is_some() {
+            let reached = if is_break { tabled.offset.max(self.first_position(partition).offset) } else { from.offset };
+            reached.max(first).min(end)
+        } else if tabled.offset.max(first) < from.offset.min(held_end) {
+            return Ok(None);
+        } else {
+            let start = Position { watermark: tabled.watermark, ..from };
+            let (salvaged, keys) =
+                Salvage::start(self.clone(), partition, head, start)?.count_until(tabled.offset, clock)?;
+            decision.to = Position { watermark: from.watermark, ..salvaged };
+            decision.keys = keys[keys.len().saturating_sub(KEYS_MAX)..].to_vec();
+            let is_timed_alike = tabled.watermark == from.watermark || salvaged.counts.rows() == from.counts.rows();
+            is_break |= tabled_rows != salvaged.counts.rows() || !is_timed_alike;
+            decision.to.counts.late += tabled_rows.saturating_sub(salvaged.counts.rows());
+            let offset = tabled.offset.max(from.offset).max(first);
+            runtime.block_on(self.pad_log(partition, offset.saturating_sub(end)))?;
+            offset
+        };
+        (decision.to.seq, decision.to.offset) = (from.seq + 1, offset);
+        decision.to.counts.rejected += 1;
+
+        let mut what = format!(
+            "partition {partition} stopped at offset {}, since {cause}. It goes on at offset {offset}",
+            from.offset
+        );
+        if let lacking @ 1.. = decision.to.counts.rows() - tabled_rows {
+            what +=
+                &format!(". The table lacks {lacking} of the records that had been read, unless they are read again");
+        }
+        Ok(Some(Decision { loss: Some(Loss { what, is_break }), ..decision }))
+    }
+
+    /// A stream's own offsets never go back, since a writer that was frozen may yet trim the log to one of them.
+    async fn pad_log(&self, partition: u32, offsets: u64) -> Result<(), Failure> {
+        if offsets > PADDING_MAX {
+            let why = format!(
+                "the log of the stream {} is {offsets} messages short, which is too many to resume",
+                self.name()
+            );
+            return Err(Failure::Permanent(why));
+        }
+        let appends = futures::stream::iter(0..offsets).map(|_| self.log(partition).append(Bytes::new()));
+        appends.buffer_unordered(APPENDS_AT_ONCE).try_for_each(async |_| Ok(())).await
+    }
+}
+
+fn first_sentence(text: &str) -> &str {
+    text.split_once(". ").map_or(text, |(first, _)| first)
+}
