@@ -103,6 +103,11 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 105 [A stream of old records waits as long as they were old](105-a-pause-is-not-an-end.md)
 - 106 [Unknown keys go in a hidden column, which a table has only for a query that names it](106-keys-that-are-not-columns.md)
 - 107 [A topic's history is surveyed first, and windows' numbers are reserved ahead](107-what-a-stream-must-remember.md)
+- 270 [A stream changes by revisions, and each decision names its own](270-revisions-of-a-stream.md)
+- 271 [Retention drops whole parts, by when they were stored](271-retention.md)
+- 272 [Real messages: numbers as times, nested JSON, and Avro by way of JSON](272-real-messages.md)
+- 273 [Resuming a stream that has halted](273-resuming.md)
+- 274 [OAuth for Kafka without libcurl, and the group that needs no rights](274-kafka-logins.md)
 
 ## Stores and operations
 

@@ -163,3 +163,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_remote_nans.py` trades its costly filter for `paced` (53963168), as the tests in `tests/sql` did. Second reader, by reading: as strict. It must still see intervals for `w`, and none for `v`.
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` becomes an expected failure (997d1aa8) when [a continuous program falls behind](windows-costly-program-falls-behind.md). Second reader, by reading only: **it excuses more than that bug.** A wrong answer that was recorded still fails. But once the wait for the program's watcher times out, for any cause, all of `nothing_hangs_or_crashes` and `ends_as_it_should` is excused: panics, other hangs and failed jobs too. And a run that ends before the stream's tables are recorded skips `each_record_once`, so a lost record can go unseen. It should excuse single messages from the saved record, not whole checks, and record the stream's tables after the timeout. b3467ed4, which lets a short scan take more levels, changes no test. By reading, it cannot change which rows an exact answer counts; its cost in time was not measured again.
 - After that reading, the cached chaos run excuses no crash or failed job. It still skips `each_record_once` when it gives up; the audit of streams with the cache on checks that.
+- `tests/external/test_kafka.py` (`no_window_closes_without_the_records_of_a_new_partition`, `offsets_that_expire_unread_stop_the_stream`) and `tests/external/test_topic_history.py`: they demanded that a stream stop when its topic gains a partition. A stream now follows it. The first window must hold the new partition's record, the table must hold it as on time, and a halt for lost offsets must outlast the growth. The warning on a stopped stream's answers, which the last of them also checked, is demanded by `test_changing_topics.py`. Awaiting a second reader.

@@ -237,10 +237,24 @@ class Cluster:
     ) -> None:
         """Creates a stream, unless the same one exists.
 
-        `docs/streams.md` explains these arguments, and `topic`, `ahead`, `idle` and `history`.
+        `docs/streams.md` explains these arguments, and `topic`, `from_`, `format`, `avro_schema` (its text), `epoch`,
+        `ahead`, `idle`, `history` and `retention`.
         """
+        more = {option.removesuffix("_"): value for option, value in more.items()}
         body = json.dumps({"schema": schema, "time": time, "lateness": lateness, "partitions": partitions} | more)
         self._nodes.send(Request("PUT", route("streams", name), body.encode()), UNHEDGED)
+
+    def alter_stream(self, name: str, *, add_columns: str | None = None, **changes: str) -> None:
+        """Adds columns to a stream, or changes its `lateness`, `retention`, `epoch`, `idle` or `history`.
+
+        Its records stay, and its running queries keep the columns that they had. A repeat changes nothing.
+        """
+        body = json.dumps({"add_columns": add_columns} | changes)
+        self._nodes.send(Request("PATCH", route("streams", name), body.encode()), UNHEDGED)
+
+    def resume_stream(self, name: str) -> list[str]:
+        """Lets a stream that has stopped go on. Returns what it went on without, when it was last resumed."""
+        return list(self._nodes.fetch(Request("POST", route("streams", name, "resumption")), UNHEDGED)["lost"])
 
     def send(self, stream: str, records: Iterable[Record] | Frame, *, key: str | None = None) -> Sent:
         """Stores each record once, whatever fails meanwhile, and returns when all are on disk.

@@ -56,6 +56,8 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
         (["ingest", "administrator"], "POST", "/v1/streams/pings/records", {"at": "2027-01-04T12:00:00Z"}),
         (ROLES[1:], "GET", "/v1/streams/pings"),
         (ROLES[3:], "PUT", "/v1/streams/pings", stream),
+        (ROLES[3:], "PATCH", "/v1/streams/pings", {"lateness": "1s"}),
+        (ROLES[3:], "POST", "/v1/streams/pings/resumption"),
         (ROLES[3:], "PUT", f"/v1/streams/pings/recovery/{stream_id}"),
         (ROLES, "GET", "/v1/nodes"),
         (ROLES, "GET", "/metrics"),

@@ -160,6 +160,8 @@ def test_every_request_and_every_kind_of_event_fits_it(cluster, endless_tables, 
     stream = ask("get", "/v1/streams/{name}", name="scans")
     ask("put", "/v1/streams/{name}/recovery/{id}", name="scans", id=stream["id"])
     ask("get", "/v1/streams/{name}/columns", name="scans")
+    ask("patch", "/v1/streams/{name}", {"add_columns": "bay INTEGER", "retention": "30days"}, name="scans")
+    assert ask("post", "/v1/streams/{name}/resumption", name="scans") == {"lost": []}
     for listing in ("jobs", "tables", "streams", "tokens", "me", "openapi.json"):
         assert ask("get", f"/v1/{listing}")
     ask("delete", "/v1/jobs/{job}", job=job)

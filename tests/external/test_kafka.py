@@ -85,7 +85,8 @@ def offsets_that_expire_unread_stop_the_stream(cluster: Cluster, kafka: Kafka) -
     cluster.up()
     wait_until(lambda: "lost offset" in status(cluster, "theirs")["warnings"][-1], "the stream has stopped")
     admin.create_partitions([NewPartitions("theirs", 3)])["theirs"].result()
-    wait_until(lambda: "only 2 are read" in str(status(cluster, "theirs")["warnings"]), "the new partition is noticed")
+    wait_until(lambda: len(status(cluster, "theirs")["partitions"]) == 3, "the new partition is noticed")
+    assert "lost offset" in status(cluster, "theirs")["warnings"][-1]
     cluster.run("stream", "drop", "theirs")
 
 
@@ -104,8 +105,8 @@ def no_window_closes_without_the_records_of_a_new_partition(cluster: Cluster, ka
         producer.produce("grown", json.dumps(scan(partition, now_s)), partition=partition)
         assert producer.flush() == 0
     wait_until(lambda: follower.ending or follower.lines, "the query ends, or publishes")
-    assert follower.lines == []
-    assert "only 1 are read" in follower.ending["message"]
+    assert follower.ending is None
+    assert [list(row.values()) for row in json.loads(follower.lines[0])["rows"]] == [[2]]
     cluster.run("stream", "drop", "grown")
 
 

@@ -61,5 +61,10 @@ def test_a_topic_of_old_records_keeps_unknown_keys_waits_out_a_pause_and_tells_o
 
         admin = kafka.admin()
         admin.create_partitions([NewPartitions("theirs", 3)])["theirs"].result()
-        counting = "SELECT count(*) FROM scans"
-        assert within(60, lambda: "only 2 are read" in str(final(api.run(counting)).get("warnings")))
+        assert within(60, lambda: len(status(api)["partitions"]) == 3)
+        producer = kafka.producer()
+        producer.produce("theirs", json.dumps(scan(100, 1e9 + 60 * 100)), partition=2)
+        assert producer.flush() == 0
+        assert within(60, lambda: tabled(api) == 101)
+        counted = final(api.run("SELECT count(*) AS n FROM scans WHERE _timing = 'on_time'"))
+        assert (counted["rows"], counted.get("warnings")) == ([{"n": 101}], None)

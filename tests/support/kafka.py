@@ -101,7 +101,13 @@ class Kafka:
 
 @contextmanager
 def running_kafka(
-    folder: Path, heap: str = "512m", warms_up: bool = False, hosts: Sequence = (), size: int = 3, controllers: int = 3
+    folder: Path,
+    heap: str = "512m",
+    warms_up: bool = False,
+    hosts: Sequence = (),
+    size: int = 3,
+    controllers: int = 3,
+    more_properties: str = "",
 ) -> Iterator[Kafka]:
     """`warms_up` is for benchmarks: the brokers then take longer to start, and get faster.
 
@@ -129,7 +135,9 @@ def running_kafka(
             "log.dirs": broker.folder / "data",
         }
         properties = broker.folder / "properties"
-        properties.write_text(PROPERTIES + "".join(f"{name}={value}\n" for name, value in own.items()))
+        properties.write_text(
+            PROPERTIES + more_properties + "".join(f"{name}={value}\n" for name, value in own.items())
+        )
         formatting = broker.run("kafka.tools.StorageTool", "format", "-t", cluster, "-c", properties)
         assert formatting.wait() == 0, (broker.folder / "log").read_text()
         broker.start()

@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from .queries import QUERIES
+from .changes import judge_changes
 from .side_streams import judge_side_streams
 
 IDS_IN_BATCH = 10_000
@@ -82,6 +83,7 @@ class Checker:
         for it in self.record["cache"]:
             self.expect("P0 the cache of columns was used", it["hits"], it)
         judge_side_streams(self.record, self.expect)
+        judge_changes(self.record, self.expect)
         if self.expect(
             "P22 the run reaches its end",
             len(self.record.tables) == 4 and self.record["finished"],

@@ -83,6 +83,9 @@ class Clients:
                 return status, text
             time.sleep(0.2)
 
+    def add_partition(self) -> None:
+        """Only an existing topic can gain one."""
+
     # Senders
 
     def batch(self, rng, key: bool | str, times: list[float], hot=False, malformed=0.0, last=False) -> dict:

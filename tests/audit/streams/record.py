@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from support.api import Api
 from support.column_cache import HitWatcher
 
+from .changes import Changes
 from .clients import AHEAD, LATENESS, PARTITIONS, REGIONS, SCHEMA, STREAM, Clients, Recorder, iso
 from .faults import Faults
 from .queries import QUERIES
@@ -20,7 +21,7 @@ from .world import World
 
 #: What `--without` can leave out, besides faults.
 SUBJECTS = ["dropped_streams", "changed_lookups", "bad_values", "backlogs", "late_records", "stopped_reason"]
-SUBJECTS += ["lookups_changed_at_once"]
+SUBJECTS += ["lookups_changed_at_once", "changes"]
 PATIENCE = 180  # for all that must happen once every fault has healed
 
 
@@ -81,7 +82,8 @@ def record(binary: Path, out: Path, given) -> None:
         changed = [(k, region, factor + 10) for k, region, factor in REGIONS[5:]]
         add_lookup(world, "tariffs", changed)
         side_streams = SideStreams(clients, seconds, given.without)
-        side_clients = side_streams.start()
+        changes = None if "changes" in given.without else Changes(clients, side_streams)
+        side_clients = side_streams.start() + (changes.start() if changes else [])
         began = time.time()
         clients.send(
             random.Random(seed), clients.batch(random.Random(seed), True, [began])
@@ -130,6 +132,8 @@ def record(binary: Path, out: Path, given) -> None:
                 note("window_table", job=job, rows=found.to_pylist())
         dump(clients, out, "after")
         side_streams.finish()
+        if changes:
+            changes.finish()
         if setup == "topic":
             clients.note_topic()
         clients.reading = False
@@ -174,7 +178,7 @@ def wait_for_windows(clients: Clients, note, jobs: list[str]) -> None:
 
 
 def dump(clients: Clients, out: Path, when: str) -> None:
-    for table, columns in ((STREAM, "*"), (f"{STREAM}_rejected", "record, line")):
+    for table, columns in ((STREAM, "ts, id, batch, k, v, _timing"), (f"{STREAM}_rejected", "record, line")):
         began = time.time()
         if (found := clients.rows(f"SELECT {columns} FROM {table}")) is not None:
             pq.write_table(found, out / f"{table}.{when}.parquet")

@@ -41,8 +41,9 @@ class SideStreams:
     def send(self, stream: str, times: list[float]) -> None:
         records = [{"ts": iso(int(moment * 1000)), "id": next(self.ids)} for moment in times]
         body, key = "\n".join(map(json.dumps, records)).encode(), {"Idempotency-Key": f"side-{records[0]['id']}"}
+        began = time.time()
         status, _ = self.clients.ask("POST", f"/v1/streams/{stream}/records", body, key, patience=4)
-        self.note("side_send", stream=stream, status=status, ids=[it["id"] for it in records])
+        self.note("side_send", stream=stream, began=began, status=status, ids=[it["id"] for it in records])
 
     def send_backlogs(self, rng, stream: str) -> None:
         """The only sender, always in order: it loads old records, and then is by turns live, offline and behind."""

@@ -4,9 +4,10 @@ import queue
 import random
 import re
 import time
+from contextlib import suppress
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
-from confluent_kafka.admin import NewTopic
+from confluent_kafka.admin import NewPartitions, NewTopic
 
 from .clients import PARTITIONS, Clients
 
@@ -26,15 +27,25 @@ class TopicClients(Clients):
         self.plain, self.transactional = self.world.kafka.producer(message_timeout_ms=10_000), queue.Queue()
         for _ in range(2):
             self.transactional.put(None)
+        self.partitions = PARTITIONS
         time.sleep(3)
+
+    def add_partition(self) -> None:
+        admin = self.world.kafka.admin()
+        with suppress(KafkaException):
+            admin.create_partitions([NewPartitions(TOPIC, self.partitions + 1)], request_timeout=10)[TOPIC].result()
+        with suppress(KafkaException):
+            # A producer refuses a partition that it has not heard of.
+            known = len(self.plain.list_topics(TOPIC, timeout=10).topics[TOPIC].partitions)
+            self.partitions = max(self.partitions, known)
 
     def note_topic(self) -> None:
         """What the topic itself holds. Even an idempotent producer may write a message twice, after a timeout."""
         settings = {"bootstrap.servers": self.world.kafka.addresses, "group.id": "audit", "enable.auto.commit": False}
         consumer = Consumer(settings | {"isolation.level": "read_committed", "enable.partition.eof": True})
-        consumer.assign([TopicPartition(TOPIC, number, 0) for number in range(PARTITIONS)])
+        consumer.assign([TopicPartition(TOPIC, number, 0) for number in range(self.partitions)])
         ids, ended = [], set()
-        while len(ended) < PARTITIONS and time.time() < self.give_up:
+        while len(ended) < self.partitions and time.time() < self.give_up:
             for message in consumer.consume(10_000, 1):
                 if not message.error():
                     ids.append(int(re.search(rb'id"[:,](\d+)', message.value())[1]))
@@ -46,7 +57,7 @@ class TopicClients(Clients):
         return super().batch(rng, False, *arguments, **options)
 
     def send_once(self, batch: dict, node) -> int:
-        began, lines, partition = time.time(), batch["body"].split(b"\n"), random.randrange(PARTITIONS)
+        began, lines, partition = time.time(), batch["body"].split(b"\n"), random.randrange(self.partitions)
         status = (
             self.in_transaction(lines, partition)
             if random.random() < 0.1 and self.transactional.qsize()
@@ -75,6 +86,8 @@ class TopicClients(Clients):
                     transactional_id=f"sender-{next(self.numbers)}", transaction_timeout_ms=10_000
                 )
                 producer.init_transactions(10)
+            if partition >= PARTITIONS:
+                producer.list_topics(TOPIC, timeout=5)
             producer.begin_transaction()
             for line in lines:
                 producer.produce(TOPIC, line, partition=partition)

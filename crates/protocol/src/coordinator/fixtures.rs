@@ -42,6 +42,7 @@ pub(crate) fn batch_spec() -> JobSpec {
 
 pub(super) fn continuous_spec() -> JobSpec {
     let continuous = Continuous {
+        revision: 0,
         name: "clicks".to_owned(),
         stream: StreamId(1),
         windowing: Windowing::new(1_000_000, 1_000_000).expect("these windows tumble"),

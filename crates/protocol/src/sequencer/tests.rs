@@ -253,6 +253,19 @@ fn a_partition_that_never_gets_a_record_follows_the_others_and_then_the_clock() 
 }
 
 #[test]
+fn a_lateness_that_is_lowered_spares_the_backlog_that_arrived_before() {
+    let former_lateness = Some(firstlight_model::stream::FormerLateness { lateness: HOUR, until: START + 10 * SECOND });
+    let mut sequencer =
+        Sequencer::resume(Rules { former_lateness, ..RULES }, other(START, START - HOUR, START), [].iter());
+    for second in 1..20 {
+        let (arrival, mut chunk) = (START + second * SECOND, EventTimes::default());
+        (0..3).for_each(|_| chunk.push(firstlight_model::stream::Arrival::at(arrival), [arrival].into_iter()));
+        let decision = sequencer.decide(second as u64, sequencer.head().position, &chunk, START + HOUR).unwrap();
+        assert_eq!(arrival - decision.to.watermark, if second < 10 { HOUR } else { RULES.lateness });
+    }
+}
+
+#[test]
 fn a_stream_is_not_silent_while_one_of_its_partitions_cannot_hear() {
     let mut empty = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
     for clock in (1..60).map(|seconds| START + seconds * SECOND) {

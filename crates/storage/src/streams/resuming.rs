@@ -32,7 +32,7 @@ const KEYS_MAX: usize = 4096;
 impl Streams {
     /// Resumes a stream's halted partitions, if it has any. Returns what was lost at its last resumption.
     pub async fn resume(&self, stream: &Stream) -> Result<Vec<String>, Failure> {
-        let found = self.logs()?.backend().describe(&stream.entry.topic().name).await?;
+        let found = stream.describe_topic().await?;
         let is_replaced = stream.replaced(found).is_some();
         let refuse = |why| Err(Failure::Permanent(format!("the stream {} cannot be resumed: {why}", stream.name())));
         if let Some(why) = stream.outgrown(found) {

@@ -77,13 +77,17 @@ impl Stream {
 
     /// How the topic has changed, if it has.
     pub async fn check_topic(&self) -> Result<Option<TopicChange>, Failure> {
-        let is_external = self.definition().topic.is_some();
-        if self.entry.topic_id.is_none() && !is_external {
-            return Ok(None);
-        }
-        let now = self.log_store.backend().describe(&self.entry.topic().name).await?;
+        let (is_external, now) = (self.definition().topic.is_some(), self.describe_topic().await?);
         let grown = (is_external && now.partitions > self.partitions()).then_some(TopicChange::Grown(now.partitions));
         Ok(self.why_unreadable(now).map(TopicChange::Fatal).or(grown))
+    }
+
+    /// The topic as it is now. A stream's own is not asked for if nothing would tell it from another.
+    pub(super) async fn describe_topic(&self) -> Result<Description, Failure> {
+        if self.entry.topic_id.is_none() && self.definition().topic.is_none() {
+            return Ok(Description { id: None, partitions: self.partitions() });
+        }
+        self.log_store.backend().describe(&self.entry.topic().name).await
     }
 
     fn why_unreadable(&self, now: Description) -> Option<String> {

@@ -33,6 +33,9 @@ const STREAM_PREFIX: &str = "stream-samples/";
 /// A build reads at most so many stretches of its table, which its plan must list. The next build takes the rest.
 const BUILD_RANGES_MAX: usize = 16 << 10;
 
+/// A backlog of this size gets a build within ten minutes, which then deletes the copies of expired records too.
+const EXPIRED_SEGMENT_ROWS: u64 = 50_000;
+
 /// The folder of the files that a build writes.
 pub(crate) fn sample_folder(build: JobId) -> String {
     format!("{SAMPLES}/{build}")
@@ -136,15 +139,15 @@ impl Catalog {
         Ok(self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), table)).summary())
     }
 
-    /// How many rows of a stream's table its sample does not cover, and that sample. The rows of a sample that is mostly
-    /// of expired files count as the most that there can be, so that its copies of those are soon deleted too.
+    /// How many rows of a stream's table its sample does not cover, and that sample. If the stream has a retention, a
+    /// segment that is mostly of files which are gone counts as [`EXPIRED_SEGMENT_ROWS`].
     pub(crate) async fn stream_backlog(&self, stream: &Stream) -> Result<(u64, SampledTable), Failure> {
         let table = self.stream_table(stream, StreamTable::Records).await?;
         let sample = self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), &table));
         let coverage = SampleCoverage::of(&table, &self.sound_segments(&sample).await?)?;
         let has_expired =
             stream.definition().retention.is_some() && coverage.segments.iter().any(|it| it.needs_rewriting());
-        let rows = if has_expired { u64::MAX } else { table.weight_of(coverage.uncovered()) };
+        let rows = table.weight_of(coverage.uncovered()) + if has_expired { EXPIRED_SEGMENT_ROWS } else { 0 };
         Ok((rows, SampledTable { name: stream.name().to_owned(), stream: Some(stream.id()), sample }))
     }
 

@@ -1,5 +1,7 @@
 //! Tests of one partition, sequenced by hand so that a test controls the clock.
 
+mod revisions;
+
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
@@ -311,8 +313,8 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
     let (rows, position, _) = builder.finish(fixture.head.position, 0).unwrap();
     assert!(stream.batch_records_max() < 100_000 && rows.bytes < 16 << 20, "{} bytes", rows.bytes);
     assert_eq!(position.counts.rows(), 100_000);
-    assert_eq!(rows.batches().map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 100_000);
-    let column = rows.project(&[8]).unwrap()[0].column(0).clone();
+    assert_eq!(rows.batches(&stream).unwrap().map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 100_000);
+    let column = rows.project(&stream, &[8]).unwrap()[0].column(0).clone();
     let values = column.as_primitive::<Decimal128Type>().iter().enumerate();
     assert!(values.into_iter().all(|(row, value)| value == (row % 100 == 7).then_some(row as i128 * 100)));
 }

@@ -1,0 +1,28 @@
+# Real messages: numbers as times, nested JSON, and Avro by way of JSON
+
+**The problem.** The commonest events were all rejected: times in milliseconds, nested objects, and anything from a schema registry's serialisers.
+
+**Numbers as times** need `--epoch`. Guessing the unit from the size is right for present dates, but takes a millisecond of 1970 for a second of 2020, and nobody would notice. The rejection now names the
+option, and `stream alter` takes it, so that forgetting it does not cost the stream.
+
+**Nested JSON** uses the builders that tables have. Those fail a record whose object has a key that the struct lacks, which in a stream would turn a producer's new field into an outage. There, the struct takes
+what it knows and the whole object also goes to `_unknown_keys`. Three bytes, `{},`, make a null for each member, so lists are counted by their cells, in a batch and in a chunk.
+
+**The five bytes before JSON** are stripped with no option, since no JSON starts with a zero. But chunks that format 4 decided had rejected such messages, and must replay alike. So stripping depends on the
+revision, and new streams start at 1.
+
+## Avro
+
+| Option | |
+| --- | --- |
+| `arrow-avro` with a reader's schema made from the columns | The fastest. But Avro's resolution is stricter than our casts (no text to a timestamp), drops unknown fields silently, and fails a whole batch. |
+| Decode by the writer's schema, then cast each column | A second set of rules for types, unknown keys and rejections. |
+| **Decode by the writer's schema, write JSON, parse that** | One set of rules. It costs a second pass: see below. |
+
+Messages are decoded 1,024 at a time, grouped by schema, as unframed datums: the framed decoder would join a truncated message to the next. A decoder cannot roll back, so a bad batch is halved
+until its bad messages stand alone. Arrow's JSON writer has no unions and writes NaN as null, so both have an encoder of ours.
+
+**An id that the registry does not know** must be rejected, or one stray message stops the partition. But the id may be registered later, and a replay would then accept the message. Remembering the verdict
+for good would reject every later message of that schema. So the decision lists the ids that were unknown, for that chunk alone. Only the registry's own code 40403 counts as unknown: a bare 404 is a wrong address.
+
+The registry's address is a setting of the nodes, and not of the stream. A definition is shown to every analyst, and would have held the password.

@@ -1,0 +1,81 @@
+"""An operator who alters the main stream in the midst of the faults, and a stream that has a retention."""
+
+import itertools
+import json
+import time
+from collections import Counter
+
+from .clients import LATENESS, STREAM, Clients
+from .side_streams import DEFINITION, SideStreams
+
+EXPIRING, RETENTION_S = "expiring", 20
+#: By then a query's pin has moved on, and the table's writer has had its turn, unless a fault is in the way.
+GONE_AFTER_S = 150
+
+
+class Changes:
+    def __init__(self, clients: Clients, side_streams: SideStreams):
+        self.clients, self.side_streams, self.note = clients, side_streams, clients.note
+
+    def start(self) -> list:
+        self.clients.world.run("stream", "create", EXPIRING, *DEFINITION, "--retention", f"{RETENTION_S}s")
+        sql = f"SELECT id FROM TUMBLE({EXPIRING}, ts, INTERVAL '1 second')"
+        self.job = json.loads(self.clients.ask("POST", "/v1/jobs", {"sql": sql}, {"Idempotency-Key": EXPIRING})[1])[
+            "job"
+        ]
+        works = self.alter, self.send_expiring, self.read_expiring
+        return [self.clients.spawn(work.__name__, work) for work in works]
+
+    def finish(self) -> None:
+        self.clients.ask("DELETE", f"/v1/jobs/{self.job}")
+        self.side_streams.read_windows(self.job, EXPIRING)
+        self.read_table(is_last=True)
+
+    def alter(self, rng, _name) -> None:
+        """The lateness never falls below the first, and nothing is old enough to expire, so every other check holds."""
+        for number in itertools.takewhile(lambda _: self.clients.sending, itertools.count()):
+            time.sleep(rng.uniform(5, 25))
+            lateness, retention = f"{LATENESS + rng.choice([0, 1])}s", rng.choice(["1day", "off"])
+            change = {"add_columns": f"added{number} INTEGER", "lateness": lateness, "retention": retention}
+            status, text = self.clients.ask("PATCH", f"/v1/streams/{STREAM}", change)
+            self.note(
+                "altered", column=f"added{number}", status=status, reply=json.loads(text) if status == 200 else None
+            )
+            if number % 3 == 1:
+                self.clients.add_partition()
+
+    def send_expiring(self, _rng, _name) -> None:
+        while self.clients.sending:
+            self.side_streams.send(EXPIRING, [time.time()])
+            time.sleep(0.5)
+
+    def read_expiring(self, _rng, _name) -> None:
+        while self.clients.sending:
+            self.read_table()
+            time.sleep(3)
+
+    def read_table(self, is_last: bool = False) -> None:
+        began = time.time()
+        if (found := self.clients.rows(f"SELECT id, _timing FROM {EXPIRING}")) is not None:
+            self.note("expiring_table", began=began, ended=time.time(), rows=found.to_pylist(), is_last=is_last)
+
+
+def judge_changes(record, expect) -> None:
+    added = []
+    for it in (it for it in record["altered"] if it["status"] == 200):
+        added.append(it["column"])
+        columns = [column["name"] for column in it["reply"]["columns"]]
+        expect("P103 an alteration that was answered stays", set(added) <= set(columns), added, columns)
+    sends = [it for it in record["side_send"] if it["stream"] == EXPIRING and it["status"] == 200]
+    sent_at, timings = {id: it["began"] for it in sends for id in it["ids"]}, {}
+    for table in record["expiring_table"]:
+        copies = Counter(it["id"] for it in table["rows"])
+        for id in (id for id in timings if sent_at.get(id, 0) > table["ended"] - RETENTION_S):
+            expect("P104 no record expires early", copies[id] == 1, id, copies[id])
+        for id in copies if table["is_last"] else ():
+            expect("P104 old records expire", sent_at.get(id, table["began"]) > table["began"] - GONE_AFTER_S, id)
+        timings |= {it["id"]: it["_timing"] for it in table["rows"]}
+    for read in (it for it in record["side_windows"] if it["when"] == EXPIRING):
+        copies = Counter(row["id"] for window in read["windows"] for row in window["rows"])
+        for id, timing in timings.items():
+            expect("P104 retention takes nothing from a window", copies[id] == (timing == "on_time"), id, copies[id])
