@@ -21,11 +21,13 @@ from support.processes import wait_until
 from support.streams import Sent, assert_tables_hold, rows, scan, status, wait_for_records
 from support.windows import Follower, WindowOracle, bounds_of
 
+LONE_BROKER = "transaction.state.log.replication.factor=1\ntransaction.state.log.min.isr=1\n"
+
 
 @contextmanager
 def broker_and_cluster(folder: Path, nodes: int) -> Iterator[tuple[Kafka, Cluster]]:
     with (
-        running_kafka(folder / "kafka", size=1, controllers=1) as kafka,
+        running_kafka(folder / "kafka", size=1, controllers=1, more_properties=LONE_BROKER) as kafka,
         running_cluster(
             Firstlight(), folder, nodes=nodes, threads=1, memory="512MiB", kafka=kafka.addresses
         ) as cluster,

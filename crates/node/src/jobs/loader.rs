@@ -139,7 +139,7 @@ impl ProgramLoader {
     async fn load_continuous(
         &self,
         job: &Job,
-        &Continuous { stream, revision, windowing, .. }: &Continuous,
+        continuous @ &Continuous { stream, revision, windowing, .. }: &Continuous,
         mut tables: Tables,
     ) -> Result<Arc<dyn Program>, Failure> {
         let stream = Arc::new(self.streams.get(stream).await?.as_of(revision).await?);
@@ -168,7 +168,7 @@ impl ProgramLoader {
             per_window,
             stream,
             Handle::current(),
-            windowing,
+            continuous,
             job.plan.reducers,
             self.run_store.clone(),
         )))

@@ -106,7 +106,7 @@ fn the_files_of_an_expired_index_go_with_it() {
         commits.for_each(|second| drop(fixture.commit_next(&mut writer, second * SECOND)));
         pinned.get_or_insert_with(|| fixture.table_snapshot());
     }
-    assert!(fixture.table_snapshot().keys().any(|key| key.ends_with(".index")));
+    assert!(fixture.table_snapshot().keys().any(|key| key.ends_with(".index")), "{:?}", Vec::from_iter(fixture.table_snapshot().keys()));
     fixture.alter(|definition| definition.retention = Some(Duration::from_secs(1)));
     let (mut writer, pinned) = (TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap(), pinned.unwrap());
     writer.expire(YEAR).unwrap();
