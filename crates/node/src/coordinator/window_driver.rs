@@ -65,6 +65,9 @@ const SAVES_AT_ONCE: usize = 16;
 /// How often the job's pin on the stream's history advances. A pin that lags only retains a little more history.
 const PIN_PERIOD: Duration = Duration::from_secs(60);
 
+/// A watch on each partition that the stream is known to have.
+type Watches = Mutex<Vec<watch::Receiver<SequencingProgress>>>;
+
 /// Performs the window actions of one coordinator, in one epoch.
 pub(super) struct WindowDriver {
     membership: Membership,
@@ -75,7 +78,7 @@ pub(super) struct WindowDriver {
     job: Arc<Job>,
     continuous: Continuous,
     /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
-    followed: OnceCell<(Arc<Stream>, Mutex<Vec<watch::Receiver<SequencingProgress>>>)>,
+    followed: OnceCell<(Arc<Stream>, Watches)>,
     late_records: LateRecords,
     carried_state: CarriedState,
     pinned_at: Mutex<Instant>,
@@ -243,7 +246,7 @@ impl WindowDriver {
     }
 
     /// Opens the stream and watches its partitions, on first use.
-    async fn followed(&self) -> Result<&(Arc<Stream>, Mutex<Vec<watch::Receiver<SequencingProgress>>>), Failure> {
+    async fn followed(&self) -> Result<&(Arc<Stream>, Watches), Failure> {
         let follow = async || {
             let stream = self.streams.get(self.continuous.stream).await?;
             // What this node last saw may be a halt that has since been resumed.

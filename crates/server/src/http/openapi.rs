@@ -41,6 +41,7 @@ pub(super) fn complete(mut guarded: OpenApi, open: OpenApi) -> OpenApi {
             (Method::GET, &mut item.get),
             (Method::POST, &mut item.post),
             (Method::PUT, &mut item.put),
+            (Method::PATCH, &mut item.patch),
             (Method::DELETE, &mut item.delete),
         ];
         for (method, operation) in operations {
@@ -53,7 +54,9 @@ pub(super) fn complete(mut guarded: OpenApi, open: OpenApi) -> OpenApi {
     let mut whole = BaseDocument::openapi().merge_from(guarded).merge_from(open);
     // OpenAPI requires a description of every response. The status's own name is all that there is to add.
     let items = whole.paths.paths.values_mut();
-    for operation in items.flat_map(|it| [&mut it.get, &mut it.post, &mut it.put, &mut it.delete]).flatten() {
+    for operation in
+        items.flat_map(|it| [&mut it.get, &mut it.post, &mut it.put, &mut it.patch, &mut it.delete]).flatten()
+    {
         for (status, reply) in &mut operation.responses.responses {
             if let (Ok(status), RefOr::T(reply)) = (status.parse::<StatusCode>(), reply) {
                 reply.description = status.to_string();

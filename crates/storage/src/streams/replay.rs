@@ -129,6 +129,12 @@ impl Stream {
                 Ok(true)
             })?;
             if std::mem::replace(&mut offset, reached) == reached {
+                // A reader cannot tell a log that was cut short just there from one that is slow.
+                let log = self.log(partition).clone();
+                let is_short = async move { Ok(log.bounds().await?.1 <= offset && log.confirm_end().await? <= offset) };
+                if objects::wait(is_short) == Ok(true) {
+                    return Err(Failure::Permanent(self.rewritten(decision)));
+                }
                 backoff.on_timeout();
                 return Err(Failure::Transient(format!("the log of the stream {} does not answer", self.name())));
             }

@@ -254,7 +254,6 @@ impl TableWriter {
                 match self.merge(kind, &merge, now, &check_store) {
                     Err(Failure::Permanent(why)) => {
                         tracing::error!(stream = self.stream.name(), why, "cannot merge some of the table's files");
-                        eprintln!("DEBUG {why}");
                         self.leave_unmerged(kind, &merge)?;
                         break;
                     }

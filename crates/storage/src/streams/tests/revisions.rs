@@ -100,18 +100,18 @@ fn the_files_of_an_expired_index_go_with_it() {
     let mut fixture = StreamFixture::new();
     let mut pinned = None;
     // A writer with a retention closes each old file. One without then merges eight of those into an index.
-    for (retention, commits) in [(Some(Duration::from_secs(1)), 0..9), (None, 9..10)] {
+    for (retention, commits) in [(Some(Duration::from_secs(1)), 0..10), (None, 10..11)] {
         fixture.alter(|definition| definition.retention = retention);
         let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
         commits.for_each(|second| drop(fixture.commit_next(&mut writer, second * SECOND)));
         pinned.get_or_insert_with(|| fixture.table_snapshot());
     }
-    assert!(fixture.table_snapshot().keys().any(|key| key.ends_with(".index")), "{:?}", Vec::from_iter(fixture.table_snapshot().keys()));
+    assert!(fixture.table_snapshot().keys().any(|key| key.ends_with(".index")));
     fixture.alter(|definition| definition.retention = Some(Duration::from_secs(1)));
     let (mut writer, pinned) = (TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap(), pinned.unwrap());
     writer.expire(YEAR).unwrap();
     writer.collect_garbage(2 * YEAR, &pinned.keys().collect()).unwrap();
-    assert_eq!((fixture.count_rows(&fixture.table_snapshot()), fixture.count_rows(&pinned)), (Ok(0), Ok(18)));
+    assert_eq!((fixture.count_rows(&fixture.table_snapshot()), fixture.count_rows(&pinned)), (Ok(0), Ok(20)));
     writer.collect_garbage(2 * YEAR, &HashSet::new()).unwrap();
     assert_eq!(fixture.files(), 0);
 }
