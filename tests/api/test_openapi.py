@@ -106,7 +106,7 @@ def test_it_is_valid_and_has_just_the_routes_and_roles_of_the_router(cluster):
             assert allowed[0] == (operation.get("security", [{"token": []}])[0]["token"] or ROLES)[0], (method, path)
 
     guide = (Path(__file__).parents[2] / "docs/api.md").read_text()
-    listed = {(method.lower(), path) for method, path in re.findall(r"`(GET|POST|PUT|DELETE) (/[\w/.]+)", guide)}
+    listed = {(method.lower(), path) for method, path in re.findall(r"`(GET|POST|PUT|PATCH|DELETE) (/[\w/.]+)", guide)}
     in_capitals = {(how, re.sub(r"{(\w+)}", lambda it: it[1].upper(), path)) for how, path in operations(description)}
     assert listed == in_capitals
 

@@ -248,7 +248,13 @@ fn main() -> ExitCode {
             | Command::Watch { format: PrintFormat::Jsonl, .. }
     );
     let outcome = command.runtime().map_err(Into::into).and_then(|runtime| {
+        let is_node = matches!(command, Command::Node(_));
         let outcome = runtime.block_on(command.run());
+        if is_node {
+            // A thread that is still waiting on the runtime, as a table writer may be, would panic if it shut down.
+            std::mem::forget(runtime);
+            return outcome;
+        }
         // Do not wait for blocking tasks: one may be reading standard input, which need never close.
         runtime.shutdown_background();
         outcome
