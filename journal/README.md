@@ -112,6 +112,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 273 [Resuming a stream that has halted](273-resuming.md)
 - 274 [OAuth for Kafka without libcurl, and the group that needs no rights](274-kafka-logins.md)
 - 280 [Alerts that fire: empty windows, earlier windows and local days](280-alerts.md)
+- 281 [Sinks are readers with a cursor](281-sinks.md)
+- 282 [Two builds in one cluster, and never in one job](282-rolling-upgrades.md)
 
 ## Stores and operations
 

@@ -35,6 +35,7 @@ from firstlight.nodes import (
 from firstlight.program import Table, Windows, absolute
 from firstlight.query import Query, cancel
 from firstlight.records import Frame, Record, Sent, send
+from firstlight.sinks import SinkRequests
 
 #: The pause between two looks at a sample that is being built.
 SAMPLE_POLL_S = 0.1
@@ -56,6 +57,8 @@ class Options(TypedDict, total=False):
     # Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     #: Stop once the intervals are this tight: "2%", or 0.02.
     until_error: str | float
+    #: The zone whose days and hours a query uses, such as "Asia/Tokyo". Without it, that is UTC.
+    time_zone: str
     #: A new folder for the exact answer.
     output: Location
     output_format: Literal["parquet", "csv", "jsonl"]
@@ -85,7 +88,7 @@ class TableSummary:
     sql: str | None = None
 
 
-class Cluster:
+class Cluster(SinkRequests):
     """A connection to a cluster.
 
     `address` is any node's URL, or several with commas between, or the folder that was given to `cluster up`.

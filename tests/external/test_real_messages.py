@@ -13,7 +13,14 @@ from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import fastavro
-from confluent_kafka.admin import AclBinding, AclOperation, AclPermissionType, ResourcePatternType, ResourceType
+from confluent_kafka.admin import (
+    AclBinding,
+    AclOperation,
+    AclPermissionType,
+    OffsetSpec,
+    ResourcePatternType,
+    ResourceType,
+)
 
 from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
@@ -43,6 +50,9 @@ org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required uns
 listener.name.sasl_plaintext.oauthbearer.connections.max.reauth.ms=60000
 authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
 super.users=User:ANONYMOUS
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
+offsets.topic.replication.factor=1
 """
 
 
@@ -114,8 +124,8 @@ def create(cluster: Cluster, kafka: Kafka, name: str, messages: list[bytes], **o
     cluster.run("stream", "create", name, schema=SCHEMA, time="at", lateness="1h", topic=f"theirs.{name}", **options)
 
 
-def grant(kafka: Kafka, prefix: str, *operations: str) -> None:
-    resource = ResourceType.TOPIC, prefix, ResourcePatternType.PREFIXED, "User:firstlight", "*"
+def grant(kafka: Kafka, prefix: str, *operations: str, kind: ResourceType = ResourceType.TOPIC) -> None:
+    resource = kind, prefix, ResourcePatternType.PREFIXED, "User:firstlight", "*"
     admin = kafka.admin()
     rights = [AclBinding(*resource, AclOperation[it], AclPermissionType.ALLOW) for it in operations]
     for granting in admin.create_acls(rights).values():
@@ -148,6 +158,7 @@ def test_real_messages_from_a_secured_broker(tmp_path):
             wait_until(lambda: services.tokens > issued + 1, "the first tokens have expired")
             assert post(cluster.api, "ours", [{"at": AT.isoformat()}], "key")["accepted"] == 1
             avro_names_its_schema_in_the_registry(cluster, kafka, services)
+            a_sink_logs_in_too(cluster, kafka)
 
 
 def json_may_have_a_registrys_header(cluster: Cluster, kafka: Kafka) -> None:
@@ -199,3 +210,15 @@ def avro_names_its_schema_in_the_registry(cluster: Cluster, kafka: Kafka, servic
     assert [base64.b64decode(it["record"]) for it in rejected] == bad
     causes = ["no Avro record", "left over", "no Avro schema 3", "five bytes"]
     assert all(cause in it["why"] for cause, it in zip(causes, rejected, strict=True)), rejected
+
+
+def a_sink_logs_in_too(cluster: Cluster, kafka: Kafka) -> None:
+    grant(kafka, "windows", "READ", "WRITE")
+    grant(kafka, "firstlight.sink.", "WRITE", kind=ResourceType.TRANSACTIONAL_ID)
+    grant(kafka, "firstlight.sink.", "READ", kind=ResourceType.GROUP)
+    kafka.create_topic("windows", partitions=1, replicas=1)
+    cluster.run("stream", "alter", "ours", lateness="1s", idle="1s")
+    job = cluster.api.submit("SELECT count(*) AS n FROM TUMBLE(ours, at, INTERVAL '1 second')", since="start")
+    cluster.api.text("POST", "/v1/destinations", {"topic": "windows"})
+    cluster.api.text("PUT", "/v1/sinks/out", {"query": job, "to": {"topic": "windows"}, "after": 0})
+    wait_until(lambda: kafka.offsets(OffsetSpec.latest())["windows", 0] >= 2, "a window and its commit are written")

@@ -22,6 +22,7 @@ pub mod progress;
 mod sampling;
 pub mod saved;
 mod scan;
+pub mod sink;
 mod stage_graph;
 pub mod stored;
 pub mod stream;
@@ -43,7 +44,7 @@ pub use numbering::Numbering;
 pub use placement::Placement;
 pub use plan::{
     Fraction, Options, OutputFormat, PinnedTable, Plan, PlannerFlags, ScannedBranch, SegmentId, SqlEdition,
-    TableVersion, Work,
+    TableVersion, TimeZone, Work,
 };
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use sampling::SampleKey;

@@ -12,9 +12,10 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from .queries import QUERIES
 from .changes import judge_changes
+from .queries import QUERIES
 from .side_streams import judge_side_streams
+from .sinks import judge_sinks
 
 IDS_IN_BATCH = 10_000
 UNSURE, AGAIN = (0, 503), (-1, 0, 429, 503)
@@ -84,6 +85,7 @@ class Checker:
             self.expect("P0 the cache of columns was used", it["hits"], it)
         judge_side_streams(self.record, self.expect)
         judge_changes(self.record, self.expect)
+        judge_sinks(self.record, self.windows, self.expect)
         if self.expect(
             "P22 the run reaches its end",
             len(self.record.tables) == 4 and self.record["finished"],

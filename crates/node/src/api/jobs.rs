@@ -25,7 +25,7 @@ use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::saving::Saver;
-use crate::jobs::{hosting, output, result, sample_build};
+use crate::jobs::{hosting, output, result, sample_plan};
 use crate::operations::follow::{Feed, Followers, Start};
 use crate::operations::listing;
 use crate::operations::planning::Planner;
@@ -96,13 +96,8 @@ impl JobsApi {
 
     /// The job with this id, or the latest continuous job of this name. `None` if there is none, or it has expired.
     pub async fn find(&self, id_or_name: &str) -> Result<Option<JobHandle>, Failure> {
-        let id = match continuous::as_job_id(id_or_name) {
-            Some(id) => Some(id),
-            None => continuous::job_named(&self.records, id_or_name).await?,
-        };
-        let Some(id) = id else { return Ok(None) };
-        let plan = self.records.plan(id).await?;
-        Ok(plan.map(|plan| self.handle(self.jobs.share(id, Arc::new(plan)))))
+        let found = continuous::find_job(&self.records, id_or_name).await?;
+        Ok(found.map(|(id, plan)| self.handle(self.jobs.share(id, Arc::new(plan)))))
     }
 
     /// The jobs of one page, the oldest first.
@@ -124,7 +119,7 @@ impl JobsApi {
     /// each job. Unless `is_exact`, which reads another, some may have just ended.
     pub async fn count_running(&self, user: &str, is_exact: bool) -> Result<(usize, usize), Failure> {
         let mut users = self.records.users_of_running(is_exact).await?;
-        users.retain(|owner| owner != sample_build::USER);
+        users.retain(|owner| owner != sample_plan::USER);
         Ok((users.iter().filter(|owner| *owner == user).count(), users.len()))
     }
 

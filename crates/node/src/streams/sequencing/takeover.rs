@@ -60,7 +60,8 @@ async fn read_head(owned: &OwnedPartition) -> Result<(Head, Option<Version>), Fa
     if head.partitions > stream.partitions() {
         return node.streams.grow(stream, &head).await.and(Err(has_grown(head.partitions)));
     }
-    if head.sequencer != node.membership.id() && node.membership.members().ids().contains(&head.sequencer) {
+    if head.sequencer != node.membership.id() && node.membership.members().ids_of_all_builds().contains(&head.sequencer)
+    {
         // The other node may be a standby that took over because this one cannot reach the log. Do not fence it unless
         // the log answers.
         stream.log(*partition).bounds().await?;

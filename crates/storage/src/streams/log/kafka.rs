@@ -71,9 +71,9 @@ type Clients = (FutureProducer<Login>, Arc<Admin>);
 type Risk = (&'static str, fn(&str) -> bool, &'static str);
 
 #[derive(Clone)]
-pub(super) struct Kafka {
-    config: ClientConfig,
-    login: Login,
+pub(in crate::streams) struct Kafka {
+    pub(super) config: ClientConfig,
+    pub(super) login: Login,
     registry: Option<SchemaRegistry>,
     brokers: String,
     /// The clients, and when they were created. That is on first use, because each has threads and most nodes of a
@@ -238,7 +238,7 @@ impl LogBackend for Kafka {
                 times.add_partition_offset(topic, partition, Offset::Offset(time.max(0) / 1000))?;
             }
             let consumer: BaseConsumer<Login> = consumer_of(config, login)?;
-            // A consumer asks for its token when it is polled.
+            // A consumer asks for its token only when it is polled.
             consumer.poll(Duration::ZERO);
             let found = consumer.offsets_for_times(times, DEADLINE)?;
             let offset = |it: &rdkafka::topic_partition_list::TopicPartitionListElem| {
@@ -261,6 +261,10 @@ impl LogBackend for Kafka {
             }
             _ => Ok(()),
         }
+    }
+
+    fn as_kafka(&self) -> Result<&Kafka, Failure> {
+        Ok(self)
     }
 
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log> {

@@ -79,9 +79,13 @@ impl Login {
         self.0.is_some()
     }
 
-    /// Gives the current token to a client that never asks for one, as an admin client does not. It blocks.
+    /// Gives the current token to a client that never asks for one, as an admin client does not, nor one that
+    /// is not being polled. It blocks.
     #[expect(unsafe_code, reason = "the wrapper sets a token only when a producer or a consumer asks")]
-    pub(super) fn log_in(&self, client: &Client<Login>) -> Result<(), Box<dyn Error>> {
+    pub(super) fn log_in(&self, client: &Client<impl ClientContext>) -> Result<(), Box<dyn Error>> {
+        if !self.is_needed() {
+            return Ok(());
+        }
         let OAuthToken { token, principal_name, lifetime_ms } = self.generate_oauth_token(None)?;
         let (token, name, mut error_text) = (CString::new(token)?, CString::new(principal_name)?, [0; 256]);
         // SAFETY: the client is borrowed throughout, the call copies both texts, and it is told the buffer's length.

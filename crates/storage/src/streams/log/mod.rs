@@ -11,6 +11,7 @@ mod kafka_leader;
 mod kafka_login;
 mod kafka_reader;
 mod kafka_settings;
+mod kafka_writer;
 mod schema_registry;
 
 use std::path::Path;
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stream::Micros;
 
+pub use self::kafka_writer::TopicWriter;
 pub(super) use self::schema_registry::SchemaRegistry;
 
 /// Ends the reason for a halt.
@@ -46,6 +48,16 @@ impl Logs {
     /// No connection is made until one is needed.
     pub fn kafka(brokers: &[String], properties: &str) -> Result<Logs, Failure> {
         Ok(Logs(Arc::new(kafka::Kafka::open(brokers, properties)?)))
+    }
+
+    /// Fails unless the logs are in Kafka, and that has a topic of this name.
+    pub async fn check_topic(&self, topic: &str) -> Result<(), Failure> {
+        self.0.as_kafka()?.inspect(topic).await.map(drop)
+    }
+
+    /// Fences the earlier writers that had this `id`, and says what number the last of their transactions had.
+    pub async fn open_writer(&self, topic: &str, id: &str) -> Result<(TopicWriter, u64), Failure> {
+        TopicWriter::open(self.0.as_kafka()?.clone(), topic.to_owned(), id.to_owned()).await
     }
 
     pub(super) fn backend(&self) -> &dyn LogBackend {
@@ -103,6 +115,9 @@ pub(super) trait LogBackend: Send + Sync {
     }
     async fn remove(&self, name: &str) -> Result<(), Failure>;
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log>;
+    fn as_kafka(&self) -> Result<&kafka::Kafka, Failure> {
+        Err(Failure::Permanent("this cluster has no Kafka; start its nodes with --kafka".to_owned()))
+    }
 }
 
 /// One partition of a log.
