@@ -26,9 +26,7 @@ pub struct Manifest {
     pub position: Position,
     /// Each table's parts, in row order. The full ones come first.
     pub parts: [Vec<TablePart>; 2],
-    /// Parts that have been replaced, and when. They are deleted after a grace period.
-    pub retired: Vec<(StreamTable, String, Micros)>,
-    /// The same for the parts that have outlived the retention. The files of such an index are deleted too.
+    /// Parts that have outlived the retention, and when. Their files are deleted after a grace period.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub expired: Vec<(StreamTable, String, Micros)>,
     /// The latest revision of the stream that a writer has had. No file has a column that it lacks.
@@ -37,6 +35,8 @@ pub struct Manifest {
     /// The records before this number may not be those that the decisions describe, since the stream has had a break.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub unbroken_from: u64,
+    /// Parts that have been replaced, and when. They are deleted after a grace period.
+    pub retired: Vec<(StreamTable, String, Micros)>,
 }
 
 impl Default for Manifest {
