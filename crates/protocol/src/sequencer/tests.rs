@@ -11,6 +11,7 @@ const SECOND: Micros = 1_000_000;
 const HOUR: Micros = 3600 * SECOND;
 const START: Micros = 1000 * HOUR;
 const RULES: Rules = Rules {
+    former_lateness: None,
     lateness: 2 * SECOND,
     ahead: 60 * SECOND,
     idle: 5 * SECOND,
@@ -248,6 +249,19 @@ fn a_partition_that_never_gets_a_record_follows_the_others_and_then_the_clock() 
         let heard = clock.min(START + 5 * SECOND);
         let expected = if clock - heard < RULES.idle { heard } else { clock };
         assert_eq!(front_beside(&mut empty, other(heard, heard, clock), clock), expected);
+    }
+}
+
+#[test]
+fn a_lateness_that_is_lowered_spares_the_backlog_that_arrived_before() {
+    let former_lateness = Some(firstlight_model::stream::FormerLateness { lateness: HOUR, until: START + 10 * SECOND });
+    let mut sequencer =
+        Sequencer::resume(Rules { former_lateness, ..RULES }, other(START, START - HOUR, START), [].iter());
+    for second in 1..20 {
+        let (arrival, mut chunk) = (START + second * SECOND, EventTimes::default());
+        (0..3).for_each(|_| chunk.push(firstlight_model::stream::Arrival::at(arrival), [arrival].into_iter()));
+        let decision = sequencer.decide(second as u64, sequencer.head().position, &chunk, START + HOUR).unwrap();
+        assert_eq!(arrival - decision.to.watermark, if second < 10 { HOUR } else { RULES.lateness });
     }
 }
 
