@@ -7,6 +7,7 @@
 //! - [`output`]: the files that a job writes for its user.
 //! - [`spill`]: a node's temporary files.
 //! - [`objects`]: access to S3 and HDFS, for all of the above.
+//! - [`simd`]: the vector instructions that scans and aggregates use.
 
 mod durable;
 pub mod ipc;
@@ -17,6 +18,7 @@ pub mod private;
 pub mod retry;
 pub mod secrets;
 pub mod shared;
+pub mod simd;
 pub mod spill;
 pub mod streams;
 pub mod tables;

@@ -184,13 +184,12 @@ impl Candidates {
     /// The `live` columns of the rows that have passed.
     fn into_passed(self, live: &[bool]) -> Result<RowBatch> {
         let mut rows = self.decoded_columns().keep(live);
-        if let Some(passed) = &self.passed {
-            rows = rows.filter(&passed.clone().into())?;
+        let selection = self.passed.as_ref().map(Selection::new);
+        if let Some(selection) = &selection {
+            rows = rows.select(selection)?;
         }
-        let mut selection = None;
         for (place, column) in self.columns.iter().enumerate().filter(|&(place, _)| live[place]) {
             if let ScanColumn::Packed(column) = column {
-                let selection = selection.get_or_insert_with(|| self.passed.as_ref().map(Selection::new));
                 rows.columns[place] = column.unpack(selection.as_ref())?;
             }
         }

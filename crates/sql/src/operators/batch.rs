@@ -8,11 +8,11 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, NullArray, RecordBatch, RecordBatchOptions, UInt32Array};
-use arrow::compute::FilterBuilder;
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use datafusion::common::DFSchema;
 use firstlight_compute::{Page, runs};
+use firstlight_storage::tables::Selection;
 
 use super::sizes::{bytes_in, concat, decoded_bytes, reserve, take};
 
@@ -60,17 +60,12 @@ impl RowBatch {
 
     /// The rows for which `mask` is true.
     pub(crate) fn filter(&self, mask: &BooleanArray) -> Result<RowBatch> {
-        if self.columns.iter().chain(&self.carried).all(|column| column.data_type().is_null()) {
-            return Ok(self.slice(0, mask.true_count()));
-        }
-        if is_dense_and_scattered(mask) {
-            let mut kept = Vec::with_capacity(self.count);
-            mask.values().set_indices_u32().for_each(|row| kept.push(row));
-            let kept = UInt32Array::from(kept);
-            return self.rebuild(kept.len(), |column| arrow::compute::take(column, &kept, None));
-        }
-        let predicate = FilterBuilder::new(mask).optimize().build();
-        self.rebuild(predicate.count(), |column| predicate.filter(column))
+        let is_true = mask.nulls().map_or_else(|| mask.values().clone(), |nulls| mask.values() & nulls.inner());
+        self.select(&Selection::new(&is_true))
+    }
+
+    pub(crate) fn select(&self, selection: &Selection) -> Result<RowBatch> {
+        self.rebuild(selection.count(), |column| selection.filter(column))
     }
 
     pub(crate) fn take(&self, indices: &UInt32Array) -> Result<RowBatch> {
@@ -140,15 +135,6 @@ impl From<RecordBatch> for RowBatch {
         let (_, columns, count) = batch.into_parts();
         RowBatch::new(columns, count)
     }
-}
-
-/// Arrow copies the rows of a dense mask run by run. That is slower than gathering them one by one if the runs are
-/// short, as they are in the mask that leaves out a sample's rows.
-fn is_dense_and_scattered(mask: &BooleanArray) -> bool {
-    const ROWS_PER_RUN_MAX: usize = 32;
-    let runs =
-        || mask.values().bit_chunks().iter().map(|word| (word & !(word << 1)).count_ones() as usize).sum::<usize>();
-    mask.null_count() == 0 && 5 * mask.true_count() > 4 * mask.len() && runs() * ROWS_PER_RUN_MAX > mask.len()
 }
 
 /// Whether a column of this type may arrive dictionary-encoded.

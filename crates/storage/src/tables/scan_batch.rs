@@ -37,7 +37,7 @@ impl ScanBatch {
     pub fn filter(&self, mask: &BooleanBuffer) -> Result<ScanBatch, ArrowError> {
         let selection = Selection::new(mask);
         let select = |column: &ScanColumn| match column {
-            ScanColumn::Decoded(array) => selection.predicate.filter(array).map(ScanColumn::Decoded),
+            ScanColumn::Decoded(array) => selection.filter(array).map(ScanColumn::Decoded),
             ScanColumn::Packed(column) => column.unpack(Some(&selection)).map(ScanColumn::Decoded),
         };
         let columns = self.columns.iter().map(select).collect::<Result<_, _>>()?;

@@ -25,6 +25,10 @@ use self::numbers::{Numbers, without_nulls};
 pub use self::selection::Selection;
 use self::tiles::Tiles;
 
+const TILE_ROWS: usize = 1024;
+/// How many 64-bit words hold a bit for each row of a tile.
+const TILE_WORDS: usize = TILE_ROWS / 64;
+
 /// One column of one block.
 pub struct PackedColumn {
     /// The type of the values, whether or not they are in a dictionary.
@@ -86,8 +90,7 @@ impl PackedColumn {
         let selection = selection.filter(|selection| selection.count() < self.rows);
         let rows = selection.map_or(self.rows, Selection::count);
         let nulls = match selection {
-            Some(_) if rows == 0 => None,
-            Some(selection) => selection.predicate.filter_nulls(self.nulls.as_ref()),
+            Some(selection) => selection.filter_nulls(self.nulls.as_ref()),
             None => self.nulls.clone(),
         };
         match &self.values {
@@ -99,7 +102,7 @@ impl PackedColumn {
                 let codes = UInt16Array::new(codes.unpack(selection, |code| code).into(), nulls);
                 Ok(Arc::new(dictionary_of(codes, entries.unpack(None)?)?))
             }
-            Values::Unpacked(array) => selection.map_or_else(|| Ok(array.clone()), |it| it.predicate.filter(array)),
+            Values::Unpacked(array) => selection.map_or_else(|| Ok(array.clone()), |it| it.filter(array)),
         }
     }
 

@@ -89,7 +89,7 @@ impl Numbers {
         }
     }
 
-    fn unpack_as<T>(&self, selection: Option<&Selection>, convert: impl Fn(i64) -> T) -> Vec<T> {
+    fn unpack_as<T>(&self, selection: Option<&Selection>, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
         let (base, step) = (self.frame.base, u64::from(self.frame.step));
         let above_base = move |distance: u64| convert(base.wrapping_add_unsigned(distance));
         match &self.offsets {

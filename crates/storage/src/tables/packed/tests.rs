@@ -59,8 +59,26 @@ fn any_rows_of_any_type_come_back_bit_for_bit() {
         for mask in
             [1, 2, 700, u64::MAX].map(|one_in| mask(rows + 5, one_in).slice(5, rows)).into_iter().chain([last_tiles])
         {
-            let selected = packed.unpack(Some(&Selection::new(&mask))).unwrap();
-            assert_eq!(&selected, &filter(&array, &BooleanArray::from(mask)).unwrap());
+            let selection = Selection::new(&mask);
+            let expected = filter(&array, &BooleanArray::from(mask)).unwrap();
+            assert_eq!(&packed.unpack(Some(&selection)).unwrap(), &expected);
+            assert_eq!(&selection.filter(&array).unwrap(), &expected);
+        }
+    }
+}
+
+#[test]
+fn a_selection_vector_picks_what_compressing_does() {
+    for one_in in [1, 2, 9, 700] {
+        let mask = mask(2500, one_in);
+        let selection = Selection::new(&mask);
+        for tile in 0..3 {
+            let rows: [u32; TILE_ROWS] = std::array::from_fn(|row| (tile * TILE_ROWS + row) as u32);
+            let expected = Vec::from_iter(mask.set_indices_u32().filter(|&row| row as usize / TILE_ROWS == tile));
+            assert_eq!(selection.compress(tile, &mut rows.clone()), expected);
+            let mut by_places = rows;
+            selection.compress_by_places(tile, &mut by_places);
+            assert_eq!(by_places[..expected.len()], expected);
         }
     }
 }

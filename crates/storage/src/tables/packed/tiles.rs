@@ -9,14 +9,14 @@ use std::ops::RangeInclusive;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::datatypes::ArrowNativeTypeOp;
-use fastlanes::FoR;
+use fastlanes::{BitPacking, FL_ORDER};
 
 use super::selection::Selection;
-
-pub(super) const TILE_ROWS: usize = 1024;
+use super::{TILE_ROWS, TILE_WORDS};
+use crate::simd;
 
 /// An unsigned integer that tiles unpack to.
-pub(super) trait Lane: FoR + ArrowNativeTypeOp + Into<u64> {}
+pub(super) trait Lane: BitPacking + ArrowNativeTypeOp + Into<u64> {}
 impl Lane for u16 {}
 impl Lane for u32 {}
 impl Lane for u64 {}
@@ -33,6 +33,10 @@ struct Tile<'a, L> {
     max: L,
     words: &'a [L],
 }
+
+/// An unpacked tile, aligned so that no vector crosses a cache line.
+#[repr(align(64))]
+struct Unpacked<L>([L; TILE_ROWS]);
 
 impl<L: Lane> Tiles<L> {
     pub fn pack(values: &[L]) -> Tiles<L> {
@@ -58,23 +62,16 @@ impl<L: Lane> Tiles<L> {
     }
 
     /// `convert` of the value of each selected row, or of every row. A tile with no selected row is not read.
-    pub fn unpack<T>(&self, selection: Option<&Selection>, convert: impl Fn(L) -> T) -> Vec<T> {
-        let mut values = [L::zero(); TILE_ROWS];
+    pub fn unpack<T>(&self, selection: Option<&Selection>, convert: impl Fn(L) -> T + Copy) -> Vec<T> {
         let mut unpacked = Vec::with_capacity(selection.map_or(self.rows, Selection::count));
-        for (number, tile) in self.tiles().enumerate() {
-            match selection.map(|selection| selection.in_tile(number)).filter(|places| places.len() < TILE_ROWS) {
-                Some([]) => {}
-                Some(places) => {
-                    tile.unpack(&mut values);
-                    unpacked.extend(places.iter().map(|&place| convert(values[usize::from(place) % TILE_ROWS])));
-                }
-                None => {
-                    tile.unpack(&mut values);
-                    let rows = TILE_ROWS.min(self.rows - number * TILE_ROWS);
-                    unpacked.extend(values[..rows].iter().map(|&value| convert(value)));
-                }
-            }
-        }
+        let is_wanted = |number, _: &Tile<'_, L>| selection.is_none_or(|selection| selection.count_in(number) > 0);
+        self.visit(is_wanted, |number, values| {
+            let selected = match selection {
+                Some(selection) => selection.compress(number, values),
+                None => &values[..TILE_ROWS.min(self.rows - number * TILE_ROWS)],
+            };
+            simd::extend_mapped(&mut unpacked, selected, convert);
+        });
         unpacked
     }
 
@@ -88,28 +85,35 @@ impl<L: Lane> Tiles<L> {
         let of_bounds =
             |min, max| (max < low || high < min || low <= min && max <= high).then_some(low <= min && max <= high);
         if low == high {
-            return self.test(of_bounds, |value| value == low);
+            return self.test(of_bounds, move |value| value == low);
         }
         self.test(of_bounds, move |value| value.sub_wrapping(low) <= high - low)
     }
 
     /// Marks the rows whose value `passes`. A tile is not read if `of_bounds` can tell from its minimum and maximum.
-    pub fn test(&self, of_bounds: impl Fn(L, L) -> Option<bool>, passes: impl Fn(L) -> bool) -> BooleanBuffer {
-        let mut values = [L::zero(); TILE_ROWS];
-        let mut bits = vec![0_u64; self.minima.len() * TILE_ROWS / 64];
-        for (tile, bits) in self.tiles().zip(bits.chunks_exact_mut(TILE_ROWS / 64)) {
-            match of_bounds(tile.min, tile.max) {
-                Some(false) => {}
-                Some(true) => bits.fill(u64::MAX),
-                None => {
-                    tile.unpack(&mut values);
-                    bits.iter_mut()
-                        .zip(values.as_chunks().0)
-                        .for_each(|(word, values)| *word = test_64(values, &passes));
-                }
-            }
+    pub fn test(&self, of_bounds: impl Fn(L, L) -> Option<bool>, passes: impl Fn(L) -> bool + Copy) -> BooleanBuffer {
+        let mut bits = Vec::with_capacity(self.minima.len() * TILE_WORDS);
+        for tile in self.tiles() {
+            bits.extend([if of_bounds(tile.min, tile.max) == Some(true) { u64::MAX } else { 0 }; TILE_WORDS]);
         }
+        self.visit(
+            |_, tile| of_bounds(tile.min, tile.max).is_none(),
+            |number, values| simd::test_each(&mut bits[number * TILE_WORDS..], values.as_chunks().0, passes),
+        );
         BooleanBuffer::new(bits.into(), 0, self.rows)
+    }
+
+    /// Unpacks each tile that `is_wanted`, and gives `visit` its number and its values.
+    fn visit(
+        &self,
+        is_wanted: impl Fn(usize, &Tile<'_, L>) -> bool,
+        mut visit: impl FnMut(usize, &mut [L; TILE_ROWS]),
+    ) {
+        let mut values = Unpacked([L::zero(); TILE_ROWS]);
+        for (number, tile) in self.tiles().enumerate().filter(|(number, tile)| is_wanted(*number, tile)) {
+            tile.unpack(&mut values.0);
+            visit(number, &mut values.0);
+        }
     }
 
     fn tiles(&self) -> impl Iterator<Item = Tile<'_, L>> {
@@ -124,20 +128,37 @@ impl<L: Lane> Tiles<L> {
 
 impl<L: Lane> Tile<'_, L> {
     fn unpack(&self, values: &mut [L; TILE_ROWS]) {
-        // SAFETY: `words` has a whole number of words for each lane, which is the width. The output is a whole tile.
-        unsafe { L::unchecked_unfor_pack(self.words.len() / L::LANES, self.words, self.min, values) }
+        let (words, min) = (self.words, self.min);
+        simd::vectorised(
+            #[inline(always)]
+            move || unpack_lanes(words, min, values),
+        );
+    }
+}
+
+/// The inverse of `fastlanes`' packing, whose own is compiled only for the build's baseline. Each of 1,024 bits' worth of
+/// lanes holds its values one after another, so one shift of all the lanes gives as many neighbouring values.
+#[inline(always)]
+fn unpack_lanes<L: Lane>(words: &[L], min: L, values: &mut [L; TILE_ROWS]) {
+    const LANES_MAX: usize = 64;
+    let width = words.len() / L::LANES;
+    if width == 0 {
+        return *values = [min; TILE_ROWS];
+    }
+    let mask = L::max_value() >> (L::T - width);
+    for step in 0..L::T {
+        let (word, shift) = (step * width / L::T, step * width % L::T);
+        // Unless the values run on into the next word, the mask drops all of that.
+        let low = &words[word * L::LANES..][..L::LANES];
+        let high = &words[(word + 1).min(width - 1) * L::LANES..][..L::LANES];
+        let mut unpacked = [L::zero(); LANES_MAX];
+        for lane in 0..L::LANES {
+            unpacked[lane] = ((low[lane] >> shift | high[lane] << 1 << (L::T - 1 - shift)) & mask).add_wrapping(min);
+        }
+        values[FL_ORDER[step / 8] * 16 + step % 8 * 128..][..L::LANES].copy_from_slice(&unpacked[..L::LANES]);
     }
 }
 
 fn width<L: Lane>(min: L, max: L) -> usize {
     L::T - (max - min).leading_zeros() as usize
-}
-
-/// A bit for each value that `passes`. It first computes a byte for each, which the compiler vectorises, and then gathers
-/// each eight bytes into eight bits with one multiplication.
-#[inline]
-pub(super) fn test_64<T: Copy>(values: &[T; 64], passes: impl Fn(T) -> bool) -> u64 {
-    let bytes: [u8; 64] = std::array::from_fn(|row| passes(values[row]).into());
-    let eights = bytes.as_chunks::<8>().0.iter().map(|&eight| u64::from_le_bytes(eight));
-    eights.rfold(0, |word, eight| word << 8 | eight.wrapping_mul(0x0102_0408_1020_4080) >> 56)
 }

@@ -1,0 +1,240 @@
+//! Vector instructions beyond the build's baseline, which are chosen when the program runs.
+//!
+//! Invariant: the processor decides only how fast a function here is, and never what it gives. A float is computed by the
+//! same operations in the same order at any width.
+
+#![allow(unsafe_code, reason = "only a check at run time shows that an instruction exists")]
+
+use std::hint::select_unpredictable;
+use std::mem::MaybeUninit;
+
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::ArrowNativeType;
+
+const CACHE_LINE_BYTES: usize = 64;
+
+/// Runs `kernel`, compiled for the widest vectors that the processor has.
+///
+/// That holds only for code that is inlined here. So mark the closure `#[inline(always)]`, and give it plain loops.
+#[inline(always)]
+pub fn vectorised<T>(kernel: impl FnOnce() -> T) -> T {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: the processor has the features that each function is compiled for.
+    match x86::extensions() {
+        x86::Extensions::Avx512 => return unsafe { x86::with_avx512(kernel) },
+        x86::Extensions::Avx2 => return unsafe { x86::with_avx2(kernel) },
+        x86::Extensions::None => {}
+    }
+    kernel()
+}
+
+/// `convert` of each of `values`, by a [`vectorised`] loop.
+pub fn mapped<S: Copy, T>(values: &[S], convert: impl Fn(S) -> T) -> Vec<T> {
+    let mut converted = Vec::with_capacity(values.len());
+    extend_mapped(&mut converted, values, convert);
+    converted
+}
+
+/// Like [`mapped`], onto the end of `converted`.
+pub fn extend_mapped<S: Copy, T>(converted: &mut Vec<T>, values: &[S], convert: impl Fn(S) -> T) {
+    #[inline(always)]
+    fn write<S: Copy, T>(slots: &mut [MaybeUninit<T>], values: &[S], convert: impl Fn(S) -> T) {
+        for row in 0..slots.len().min(values.len()) {
+            slots[row].write(convert(values[row]));
+        }
+    }
+    converted.reserve(values.len());
+    let slots = &mut converted.spare_capacity_mut()[..values.len()];
+    vectorised(
+        #[inline(always)]
+        move || write(slots, values, convert),
+    );
+    // SAFETY: a slot has been written for each value.
+    unsafe { converted.set_len(converted.len() + values.len()) };
+}
+
+/// The least and the greatest of `values`, unless there are none.
+pub fn bounds<T: Copy + Ord>(values: &[T]) -> Option<(T, T)> {
+    let &first = values.first()?;
+    vectorised(
+        #[inline(always)]
+        move || {
+            let (mut least, mut greatest) = (first, first);
+            for &value in values {
+                (least, greatest) = (least.min(value), greatest.max(value));
+            }
+            Some((least, greatest))
+        },
+    )
+}
+
+/// Sets each word of `bits` to mark which of its 64 `values` pass.
+pub fn test_each<T: Copy>(bits: &mut [u64], values: &[[T; 64]], passes: impl Fn(T) -> bool) {
+    vectorised(
+        #[inline(always)]
+        move || {
+            for (word, values) in bits.iter_mut().zip(values) {
+                let mut bytes = [0; 64];
+                for row in 0..64 {
+                    bytes[row] = u8::from(passes(values[row])).wrapping_neg();
+                }
+                *word = top_bits(&bytes);
+            }
+        },
+    );
+}
+
+/// Calls `update` on each of `values`, with its bit of `mask`. Unlike a walk over the set bits, it never branches.
+pub fn update_by_mask<T>(values: &mut [T], mask: &BooleanBuffer, update: impl Fn(&mut T, bool)) {
+    let words = Vec::from_iter(mask.bit_chunks().iter_padded());
+    let (whole, rest) = values[..mask.len()].as_chunks_mut::<16>();
+    let first_of_rest = whole.len() * 16;
+    rest.iter_mut().zip(first_of_rest..).for_each(|(value, row)| update(value, mask.value(row)));
+    vectorised(
+        #[inline(always)]
+        move || {
+            for (quarter, values) in whole.iter_mut().enumerate() {
+                let bits = (words[quarter / 4] >> (quarter % 4 * 16)) as u16;
+                for (row, value) in values.iter_mut().enumerate() {
+                    update(value, bits & 1 << row != 0);
+                }
+            }
+        },
+    );
+}
+
+/// Sets to `filling` those of `values` whose bit of `mask` is `bit`.
+pub fn fill_where(values: &mut [u32], mask: &BooleanBuffer, bit: bool, filling: u32) {
+    update_by_mask(values, mask, move |value, is_set| *value = select_unpredictable(is_set == bit, filling, *value));
+}
+
+/// The top bit of each byte.
+#[inline(always)]
+fn top_bits(bytes: &[u8; 64]) -> u64 {
+    let mut word = 0;
+    #[cfg(target_arch = "x86_64")]
+    for (part, sixteen) in bytes.as_chunks::<16>().0.iter().enumerate() {
+        use std::arch::x86_64::{_mm_loadu_si128, _mm_movemask_epi8};
+        // SAFETY: this reads 16 bytes, and every x86-64 has SSE2.
+        word |= (unsafe { _mm_movemask_epi8(_mm_loadu_si128(sixteen.as_ptr().cast())) } as u64) << (16 * part);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    for (part, &eight) in bytes.as_chunks::<8>().0.iter().enumerate() {
+        let ones = u64::from_le_bytes(eight) >> 7 & 0x0101_0101_0101_0101;
+        word |= ones.wrapping_mul(0x0102_0408_1020_4080) >> 56 << (8 * part);
+    }
+    word
+}
+
+/// Has the processor start to load `values` from memory, so that they are in its cache when they are read.
+#[inline]
+pub fn prefetch<T>(values: &[T]) {
+    for offset in (0..size_of_val(values)).step_by(CACHE_LINE_BYTES) {
+        let line = values.as_ptr().cast::<i8>().wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch has no effect on the program's memory.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(line)
+        };
+        let _ = line;
+    }
+}
+
+/// Moves the `values` that `mask` marks to the front, and returns how many they are. It declines, and changes nothing,
+/// unless the processor has an instruction for that.
+pub(crate) fn compress<T: ArrowNativeType>(values: &mut [[T; 64]], mask: &[u64]) -> Option<usize> {
+    #[cfg(target_arch = "x86_64")]
+    if x86::extensions() == x86::Extensions::Avx512 && matches!(size_of::<T>(), 2 | 4 | 8) {
+        // SAFETY: the processor has the features, and the size is one of those that the function takes.
+        return Some(unsafe { x86::compress(values, mask) });
+    }
+    let _ = (values, mask);
+    None
+}
+
+/// Like [`compress`], for a copy of `bits`, of which `mask` marks `count`.
+pub(crate) fn compress_bits(bits: impl Iterator<Item = u64>, mask: &[u64], count: usize) -> Option<Vec<u64>> {
+    // Some processors with only AVX2 take hundreds of cycles over the instruction.
+    #[cfg(target_arch = "x86_64")]
+    if x86::extensions() == x86::Extensions::Avx512 {
+        // SAFETY: the processor has the features.
+        return Some(unsafe { x86::compress_bits(bits, mask, count) });
+    }
+    let _ = (bits, mask, count);
+    None
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+    use std::sync::LazyLock;
+
+    #[derive(Clone, Copy, PartialEq, Eq)]
+    pub enum Extensions {
+        None,
+        Avx2,
+        /// With VBMI2. The earlier processors that lack it also slow their clocks for wide vectors.
+        Avx512,
+    }
+
+    #[inline]
+    pub fn extensions() -> Extensions {
+        macro_rules! has {
+            ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
+        }
+        static FOUND: LazyLock<Extensions> = LazyLock::new(|| match has!("avx2", "bmi1", "bmi2", "lzcnt", "popcnt") {
+            true if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi2") => Extensions::Avx512,
+            true => Extensions::Avx2,
+            false => Extensions::None,
+        });
+        *FOUND
+    }
+
+    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+    pub fn with_avx2<T>(kernel: impl FnOnce() -> T) -> T {
+        kernel()
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,lzcnt,popcnt")]
+    pub fn with_avx512<T>(kernel: impl FnOnce() -> T) -> T {
+        kernel()
+    }
+
+    /// # Safety
+    ///
+    /// A `T` must be 2, 4 or 8 bytes of plain data.
+    #[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
+    pub unsafe fn compress<T>(values: &mut [[T; 64]], mask: &[u64]) -> usize {
+        let lanes = size_of::<__m512i>() / size_of::<T>();
+        let (words, first, mut kept) = (values.len(), values.as_mut_ptr().cast::<T>(), 0);
+        for (number, &word) in mask[..words].iter().enumerate() {
+            for part in 0..64 / lanes {
+                let bits = word >> (part * lanes) & u64::MAX >> (64 - lanes);
+                // SAFETY: the load is within `values`, and the store starts no later than the load did.
+                unsafe {
+                    let vector = _mm512_loadu_si512(first.add(64 * number + part * lanes).cast());
+                    let vector = match size_of::<T>() {
+                        2 => _mm512_mask_compress_epi16(vector, bits as u32, vector),
+                        4 => _mm512_mask_compress_epi32(vector, bits as u16, vector),
+                        _ => _mm512_mask_compress_epi64(vector, bits as u8, vector),
+                    };
+                    _mm512_storeu_si512(first.add(kept).cast(), vector);
+                }
+                kept += bits.count_ones() as usize;
+            }
+        }
+        kept
+    }
+
+    #[target_feature(enable = "bmi2,popcnt")]
+    pub fn compress_bits(bits: impl Iterator<Item = u64>, mask: &[u64], count: usize) -> Vec<u64> {
+        let (mut compressed, mut kept) = (vec![0; count / 64 + 2], 0);
+        for (word, &marked) in bits.zip(mask) {
+            let shifted = u128::from(_pext_u64(word, marked)) << (kept % 64);
+            compressed[kept / 64] |= shifted as u64;
+            compressed[kept / 64 + 1] = (shifted >> 64) as u64;
+            kept += marked.count_ones() as usize;
+        }
+        compressed
+    }
+}
