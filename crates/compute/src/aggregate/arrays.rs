@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, ListArray, NullBufferBuilder};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Int32Type, Int64Type};
 use firstlight_model::Failure;
+use firstlight_storage::simd;
 
 use crate::error::Result;
 
@@ -71,12 +72,31 @@ pub(super) fn close_empty_rows(ends: &mut [usize]) {
 pub(super) fn binary_rows<'a>(columns: &[&'a ArrayRef]) -> Vec<&'a [u8]> {
     let mut rows = Vec::with_capacity(columns.iter().map(|column| column.len()).sum());
     for column in columns {
+        prefetch_first_rows(column);
         let column = column.as_binary::<i32>();
         rows.extend(
             column.value_offsets().windows(2).map(|span| &column.value_data()[span[0] as usize..span[1] as usize]),
         );
     }
     rows
+}
+
+/// Starts to load the first rows of a column from memory. The processor foresees the rest, once it has seen those read.
+pub(super) fn prefetch_first_rows(column: &ArrayRef) {
+    const BYTES_MAX: usize = 4 << 10;
+    fn prefetch<T>(values: &[T]) {
+        simd::prefetch(&values[..values.len().min(BYTES_MAX / size_of::<T>())]);
+    }
+    match column.data_type() {
+        DataType::Int32 => prefetch(column.as_primitive::<Int32Type>().values()),
+        DataType::Int64 => prefetch(column.as_primitive::<Int64Type>().values()),
+        DataType::Decimal128(..) => prefetch(column.as_primitive::<Decimal128Type>().values()),
+        DataType::Binary => {
+            let (offsets, bytes) = (column.as_binary::<i32>().value_offsets(), column.as_binary::<i32>().value_data());
+            prefetch(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize]);
+        }
+        _ => {}
+    }
 }
 
 fn offsets(ends: &[usize]) -> Result<OffsetBuffer<i32>> {

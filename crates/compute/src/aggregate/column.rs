@@ -9,6 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use arrow_select::dictionary::garbage_collect_any_dictionary;
+use firstlight_storage::simd;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -73,6 +74,18 @@ impl Column {
         self.codes.is_some()
     }
 
+    pub fn is_of_strings(&self) -> bool {
+        self.stored_type == DataType::Binary
+    }
+
+    /// [`for_rows`](Self::for_rows) of some numbers. If each is its own entry's place, they need not be looked up.
+    pub fn numbers_for_rows(&self, for_words: Vec<u32>) -> Vec<u32> {
+        match &self.codes {
+            Some(codes) if for_words.iter().copied().eq(0..for_words.len() as u32) => simd::mapped(codes, u32::from),
+            _ => self.for_rows(for_words),
+        }
+    }
+
     /// Expands a value for each of `words` into a value for each row.
     pub fn for_rows<T: Copy>(&self, for_words: Vec<T>) -> Vec<T> {
         match &self.codes {
@@ -100,7 +113,7 @@ impl Column {
         if self.stored_type == DataType::Binary {
             return (0, self.strings.spans.len().saturating_sub(1) as i64);
         }
-        self.words.iter().fold((i64::MAX, i64::MIN), |(least, greatest), &word| (least.min(word), greatest.max(word)))
+        simd::bounds(&self.words).unwrap_or((i64::MAX, i64::MIN))
     }
 
     /// Each row's value, as 64 bits that do not depend on the chunk.
@@ -113,8 +126,9 @@ impl Column {
     }
 
     /// Every row, in its stored form.
-    pub fn all(&self) -> Result<ArrayRef> {
-        self.store(self.for_rows(self.words.clone()), self.nulls.clone())
+    pub fn all(mut self) -> Result<ArrayRef> {
+        let words = std::mem::take(&mut self.words);
+        self.store(self.for_rows(words), self.nulls.clone())
     }
 
     /// Some of the rows, in their stored form.
@@ -139,7 +153,7 @@ impl Column {
         }
         for_each_null(nulls.as_ref(), |row| words[row] = 0);
         Ok(match self.stored_type {
-            DataType::Int32 => Arc::new(Int32Array::new(words.iter().map(|&word| word as i32).collect(), nulls)),
+            DataType::Int32 => Arc::new(Int32Array::new(simd::mapped(&words, |word| word as i32).into(), nulls)),
             _ => Arc::new(Int64Array::new(words.into(), nulls)),
         })
     }
@@ -177,7 +191,7 @@ pub(super) fn for_each_null(nulls: Option<&NullBuffer>, visit: impl FnMut(usize)
 
 fn append(stored: &ArrayRef, strings: &mut StringInterner, words: &mut Vec<i64>) {
     match stored.data_type() {
-        DataType::Int32 => words.extend(stored.as_primitive::<Int32Type>().values().iter().map(|&word| word as i64)),
+        DataType::Int32 => simd::extend_mapped(words, stored.as_primitive::<Int32Type>().values(), i64::from),
         DataType::Int64 => words.extend_from_slice(stored.as_primitive::<Int64Type>().values()),
         _ => {
             let values: &BinaryArray = stored.as_binary();

@@ -5,6 +5,7 @@
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::UInt16Type;
+use firstlight_storage::simd;
 use firstlight_storage::tables::gather_bits;
 
 /// One column of a chunk, whose batches all share one dictionary.
@@ -31,7 +32,7 @@ impl DictionaryEncoded {
         };
         // Arrow allows any code under a NULL, but the loops look every code up without testing for NULLs.
         let has_nulls = batches.iter().any(|batch| batch.keys().null_count() > 0);
-        let are_codes_in_range = !has_nulls || usize::from(codes.iter().copied().fold(0, u16::max)) < entries.len();
+        let are_codes_in_range = !has_nulls || simd::bounds(&codes).is_some_and(|it| usize::from(it.1) < entries.len());
         are_codes_in_range.then(|| DictionaryEncoded { entries: entries.clone(), codes })
     }
 }

@@ -8,6 +8,8 @@
 //! in one byte, and then its digits, little-endian, with no zero at either end. An infinity or a NaN is one byte.
 //! Ordinary data needs about three digits.
 
+use std::ops::Range;
+
 use arrow::datatypes::i256;
 
 pub(super) const DIGIT_BITS: usize = 32;
@@ -44,8 +46,14 @@ impl<'a> ExactNumber<'a> {
         if let [flags] = self.0 { *flags } else { special::NONE }
     }
 
+    /// The places from the lowest digit's to the highest's, or `None` if the number is not finite. Zero has none.
+    pub fn places(self) -> Option<Range<usize>> {
+        let lowest = self.0.first().map_or(0, |&lowest| usize::from(lowest));
+        (self.special() == special::NONE).then_some(lowest..lowest + self.0.len() / size_of::<i32>())
+    }
+
     /// Each digit with its place, from the lowest.
-    fn digits(self) -> impl DoubleEndedIterator<Item = (usize, i128)> + ExactSizeIterator + 'a {
+    pub fn digits(self) -> impl DoubleEndedIterator<Item = (usize, i128)> + ExactSizeIterator + 'a {
         let (&lowest, digits) = self.0.split_first().unwrap_or((&0, &[]));
         let digits = digits.as_chunks().0.iter().enumerate();
         digits.map(move |(above, &digit)| (usize::from(lowest) + above, i32::from_le_bytes(digit).into()))

@@ -4,11 +4,13 @@
 //! groups, so each state is then built by one tight loop, straight into the page's order, and nothing ever grows.
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
+use arrow::buffer::BooleanBuffer;
 use firstlight_model::{BlockId, Failure};
 
 use super::alignment::Alignment;
 use super::column::Column;
 use super::grouping::Groups;
+use super::retiring::RetiredRows;
 use super::state::GroupedRows;
 use super::{Aggregation, Observe, arrange_keys, hash};
 use crate::budget::reserve_if_large;
@@ -18,9 +20,9 @@ use crate::page::Page;
 /// Rows are numbered in 32 bits, and the exact sums leave room for this many carries.
 const MAX_CHUNK_ROWS: usize = 1 << 30;
 
-/// What finding the groups allocates for each row: for each key, and then to sort the rows if most are groups of their own.
+/// What finding the groups allocates for each row: for each key, and then to align the rows if most are groups of their own.
 const KEY_BYTES: usize = 12;
-const SORT_BYTES: usize = 28;
+const ALIGNMENT_BYTES: usize = 28;
 
 /// Collects the batches of one chunk.
 #[derive(Debug)]
@@ -32,6 +34,10 @@ pub struct Grouper<'a> {
     filters: Vec<Vec<BooleanArray>>,
     /// The number of each row's random group, if those are to be observed.
     units: Vec<BlockId>,
+    /// For each batch, which of its rows are retired, if that was said.
+    retired: Vec<BooleanBuffer>,
+    /// How many rows `retired` covers.
+    marked_rows: usize,
 }
 
 impl<'a> Grouper<'a> {
@@ -43,6 +49,8 @@ impl<'a> Grouper<'a> {
             arguments: vec![Vec::new(); aggregation.layout.arguments],
             filters: vec![Vec::new(); aggregation.layout.filters],
             units: Vec::new(),
+            retired: Vec::new(),
+            marked_rows: 0,
         }
     }
 
@@ -83,6 +91,14 @@ impl<'a> Grouper<'a> {
         self.units.extend(units.iter().cycle().take(self.rows - self.units.len()));
     }
 
+    /// Marks the [retired](super::RETIRED) rows of the batch that was just added, once or for each grouping set. They are
+    /// observed with their moments, and add nothing to the state. Mark every batch or none, and observe nothing else.
+    pub fn mark_retired(&mut self, marks: &BooleanBuffer) {
+        let copies = (self.rows - self.marked_rows).checked_div(marks.len()).unwrap_or(0);
+        self.retired.extend(std::iter::repeat_n(marks.clone(), copies));
+        self.marked_rows = self.rows;
+    }
+
     /// Makes the chunk's page. With a block to `observe`, each group also records what that block added to it.
     pub fn finish(self, observe: Option<BlockId>) -> Result<Page> {
         self.finish_observing(observe.map(Observe::Block))
@@ -101,26 +117,34 @@ impl<'a> Grouper<'a> {
             keys.map(|(encoding, batches)| Column::of_entries(encoding, &batches)).collect::<Result<Vec<_>>>()?;
         let groups = Groups::among(&keys, self.rows);
         let count = groups.as_ref().map_or(self.rows, |groups| groups.representatives.len());
-        reserve_if_large(count * (SORT_BYTES + KEY_BYTES * keys.len()))?;
+        reserve_if_large(count * (ALIGNMENT_BYTES + KEY_BYTES * keys.len()))?;
 
-        // If hashing found the groups, only one row of each is sorted. Otherwise all the rows are, and the sort groups
-        // them.
-        let stored =
-            |key: Column| groups.as_ref().map_or_else(|| key.all(), |groups| key.take(&groups.representatives));
+        // If hashing found the groups, only one row of each is aligned. Otherwise all the rows are, which groups them.
+        let stored = |key: Column| match &groups {
+            Some(groups) => key.take(&groups.representatives),
+            None => key.all(),
+        };
         let keys = keys.into_iter().map(stored).collect::<Result<Vec<_>>>()?;
         let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
         let mut columns = arrange_keys(&alignment, &keys)?;
         drop(keys);
-        let (group_of_row, sizes) = match groups {
+        let (mut group_of_row, mut sizes) = match groups {
             Some(groups) => groups.into_page_order(alignment.targets(), alignment.groups()),
             None => alignment.into_targets_and_sizes(),
         };
 
+        let (groups, all) = (sizes.len(), (&mut group_of_row[..], &mut sizes));
+        let has_retired = self.retired.iter().any(BooleanBuffer::has_true);
+        let retired = has_retired.then(|| RetiredRows::split_off(&self.retired, all, &self.arguments, &self.filters));
+
         let rows = GroupedRows::new(group_of_row, sizes, &self.arguments, &self.filters);
         for state in &aggregation.layout.states {
             reserve_if_large(self.rows * state.scratch_bytes() + rows.groups * size_of::<u64>())?;
-            columns.push(state.accumulate(&rows)?);
+            let column = state.accumulate(&rows)?;
+            columns.push(if has_retired { column.slice(0, groups) } else { column });
         }
-        aggregation.first_page(columns, &rows, observe, &self.units)
+        let Some(retired) = retired else { return aggregation.first_page(columns, &rows, observe, &self.units) };
+        columns.push(retired?.observe(aggregation)?);
+        aggregation.page(columns)
     }
 }

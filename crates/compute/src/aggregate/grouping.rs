@@ -4,12 +4,16 @@
 //! into one mixed-radix code, so however many there are, a row usually costs one look-up: in a directly indexed array
 //! when there are few possible codes, and otherwise in a hash table of integers.
 //!
-//! A page has to be sorted anyway, and that sort finds any groups that are the same. So where the groups are many, a
-//! small cache of recent keys only spares the sort their repeats. Where there are few repeats, it gets all the rows.
+//! A page has to be put in order anyway, and its [alignment](super::alignment) finds any groups that are the same. So
+//! where the groups are many, that gets all the rows. But strings are costly to copy and hash, so a small cache of recent
+//! keys first spares it their repeats.
 
 use std::hint::select_unpredictable;
 
-use super::column::{Column, for_each_null};
+use firstlight_storage::simd;
+
+use super::column::Column;
+use super::scatter::fold_by_group;
 
 /// An array with this many slots for each row is still quicker than hashing.
 const DIRECT_SLOTS_PER_ROW: u64 = 2;
@@ -39,16 +43,15 @@ impl Groups {
             let codes = Codes { codes: vec![0; rows], span: 1 };
             return Some(Groups { codes, representatives: vec![0], sizes: vec![rows as u32] });
         };
-        let mut codes = others.iter().try_fold(Codes::of(first)?, |codes, key| codes.pack(Codes::of(key)?))?;
+        let may_cache = keys.iter().any(Column::is_of_strings);
+        let pack = |codes: Codes, key| codes.pack(Codes::of(key, may_cache)?, may_cache);
+        let mut codes = others.iter().try_fold(Codes::of(first, may_cache)?, pack)?;
         if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
-            codes = Codes::of_words(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS)?;
+            codes = Codes::of_words(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS, may_cache)?;
         }
-        let mut slots = vec![(0, 0); codes.span as usize];
-        for (&code, row) in codes.codes.iter().zip(0..) {
-            let (representative, size) = &mut slots[code as usize];
-            *representative = row;
-            *size += 1;
-        }
+        let step = |(_, size), row: usize, _| (row as u32, size + 1);
+        let merge = |a: (u32, u32), b: (u32, u32)| (a.0.max(b.0), a.1 + b.1);
+        let slots = fold_by_group(&codes.codes, &codes.codes, codes.span as usize, step, merge);
         let (representatives, sizes) = slots.into_iter().filter(|&(_, size)| size > 0).unzip();
         Some(Groups { codes, representatives, sizes })
     }
@@ -75,7 +78,7 @@ struct Codes {
 }
 
 impl Codes {
-    fn of(key: &Column) -> Option<Codes> {
+    fn of(key: &Column, may_cache: bool) -> Option<Codes> {
         let (least, greatest) = key.bounds();
         let (entries, range) = (&key.words, greatest.abs_diff(least));
         // A dictionary has far fewer entries than there are rows, so hash the entries, however many are distinct.
@@ -87,34 +90,39 @@ impl Codes {
         // Words in a narrow range become codes by subtracting the least (frame of reference). Others are hashed.
         let Codes { codes, mut span } = match range < widest {
             true => {
-                Codes { codes: entries.iter().map(|word| word.wrapping_sub(least) as u32).collect(), span: range + 1 }
+                Codes { codes: simd::mapped(entries, move |word| word.wrapping_sub(least) as u32), span: range + 1 }
             }
-            false => Codes::of_words(entries.iter().map(|&word| word as u64), max_distinct)?,
+            false => Codes::of_words(entries.iter().map(|&word| word as u64), max_distinct, may_cache)?,
         };
-        let mut codes = key.for_rows(codes);
+        let mut codes = key.numbers_for_rows(codes);
         // NULL gets the code after all the others.
-        for_each_null(key.nulls.as_ref(), |row| codes[row] = span as u32);
+        key.nulls.iter().for_each(|nulls| simd::fill_where(&mut codes, nulls.inner(), false, span as u32));
         span += u64::from(key.nulls.is_some());
         Some(Codes { codes, span })
     }
 
     /// Appends the next key's codes as a further digit. If the result would not fit in 32 bits, the pairs are hashed.
-    fn pack(mut self, next: Codes) -> Option<Codes> {
+    fn pack(mut self, next: Codes, may_cache: bool) -> Option<Codes> {
         let span = self.span * next.span;
         if span > MAX_CODES {
             let pairs = self.codes.iter().zip(&next.codes);
             return Codes::of_words(
                 pairs.map(|(&code, &digit)| u64::from(code) << 32 | u64::from(digit)),
                 MAX_HASHED_GROUPS,
+                may_cache,
             );
         }
         self.codes.iter_mut().zip(&next.codes).for_each(|(code, digit)| *code = *code * next.span as u32 + digit);
         Some(Codes { span, ..self })
     }
 
-    fn of_words(words: impl ExactSizeIterator<Item = u64> + Clone, max_distinct: usize) -> Option<Codes> {
+    fn of_words(
+        words: impl ExactSizeIterator<Item = u64> + Clone,
+        max_distinct: usize,
+        may_cache: bool,
+    ) -> Option<Codes> {
         Codes::by_hashing(words.clone(), max_distinct).or_else(|| {
-            let trial = Codes::by_caching(words.clone().take(CACHE_SLOTS));
+            let trial = may_cache.then(|| Codes::by_caching(words.clone().take(CACHE_SLOTS)))?;
             (3 * trial.span <= 2 * trial.codes.len() as u64).then(|| Codes::by_caching(words))
         })
     }
@@ -140,7 +148,13 @@ impl Codes {
         let mut slots = vec![0u32; (4 * max_distinct.min(words.len())).next_power_of_two()];
         let mask = slots.len() - 1;
         let (mut codes, mut distinct) = (vec![0; words.len()], Vec::new());
+        let mut last = None;
         for (code, word) in codes.iter_mut().zip(words) {
+            // Wide words of few values are mostly truncated times, which come in runs.
+            if let Some((_, same)) = last.filter(|&(before, _)| before == word) {
+                *code = same;
+                continue;
+            }
             let mut place = table_hash(word) & mask;
             while slots[place] != 0 && distinct[slots[place] as usize - 1] != word {
                 place = (place + 1) & mask;
@@ -153,6 +167,7 @@ impl Codes {
                 slots[place] = distinct.len() as u32;
             }
             *code = slots[place] - 1;
+            last = Some((word, *code));
         }
         Some(Codes { codes, span: distinct.len() as u64 })
     }

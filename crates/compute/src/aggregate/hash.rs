@@ -4,7 +4,9 @@
 //! word, sign-extended; or the XXH3-64 of its stored bytes; or [`NULL_DIGEST`]. The hash is the state's top 32 bits.
 
 use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{Int32Type, Int64Type};
 use firstlight_model::mix;
+use firstlight_storage::simd;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::column::for_each_null;
@@ -17,12 +19,20 @@ const NULL_DIGEST: u64 = 0x4e55_4c4c_206b_6579;
 pub(super) fn of_keys(keys: &[ArrayRef], rows: usize) -> Vec<u32> {
     let Some((first, others)) = keys.split_first() else { return vec![0; rows] };
     // Half of the first key's mixing is of a constant, which the compiler folds.
-    let mut states = digests(first);
-    states.iter_mut().for_each(|state| *state = mix(0, *state));
+    let of_word = |word: i64| (mix(0, word as u64) >> 32) as u32;
+    if others.is_empty() && first.null_count() == 0 {
+        if let Some(words) = first.as_primitive_opt::<Int32Type>() {
+            return simd::mapped(words.values(), move |word| of_word(word.into()));
+        }
+        if let Some(words) = first.as_primitive_opt::<Int64Type>() {
+            return simd::mapped(words.values(), of_word);
+        }
+    }
+    let mut states = simd::mapped(&digests(first), |digest| mix(0, digest));
     for key in others {
         states.iter_mut().zip(digests(key)).for_each(|(state, digest)| *state = mix(*state, digest));
     }
-    states.iter().map(|state| (state >> 32) as u32).collect()
+    simd::mapped(&states, |state| (state >> 32) as u32)
 }
 
 fn digests(key: &ArrayRef) -> Vec<u64> {

@@ -4,14 +4,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, ListArray};
+use arrow::array::{ArrayRef, AsArray, Float64Array, ListArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Float64Type};
 use firstlight_model::{BlockId, Level};
 
-use super::alignment::Alignment;
-use super::arrays::{close_empty_rows, list_field, list_of};
-use super::radix::counts_to_starts;
+use super::arrays::{list_field, list_of};
 use crate::error::Result;
 
 /// A quantity that adds up over rows. Decimals are in their natural units, not scaled to integers.
@@ -89,8 +87,8 @@ pub struct Observation<'a> {
 /// A view of a page's observations. Each is stored as its block's number followed by its measures.
 #[derive(Clone, Copy, Debug)]
 pub struct Observations<'a> {
-    offsets: &'a [i32],
-    numbers: &'a [f64],
+    pub(super) offsets: &'a [i32],
+    pub(super) numbers: &'a [f64],
     width: usize,
 }
 
@@ -132,75 +130,18 @@ pub(super) fn unobserved(groups: usize) -> ArrayRef {
     Arc::new(ListArray::new(list_field(DataType::Float64), OffsetBuffer::new_zeroed(groups), nothing, None))
 }
 
-/// The column for an observed chunk. Every group gets each of the `observations`, given as `(number, amounts)` in rising
-/// order of number, with the amounts by measure and then by group.
-pub(super) fn observe(observations: &[(BlockId, Vec<Vec<f64>>)], groups: usize) -> Result<ArrayRef> {
+/// The column for an observed chunk, whose groups have these `sizes`. Every group with rows gets each of the
+/// `observations`, given as `(number, amounts)` in rising order of number, with the amounts by measure and then by group.
+pub(super) fn observe(observations: &[(BlockId, Vec<Vec<f64>>)], sizes: &[i64]) -> Result<ArrayRef> {
     let width: usize = observations.iter().map(|(_, amounts)| 1 + amounts.len()).sum();
-    let mut numbers = Vec::with_capacity(groups * width);
-    for group in 0..groups {
-        for (number, amounts) in observations {
+    let mut numbers = Vec::with_capacity(sizes.iter().filter(|&&size| size > 0).count() * width);
+    let mut ends = Vec::with_capacity(sizes.len());
+    for (group, &size) in sizes.iter().enumerate() {
+        for (number, amounts) in observations.iter().filter(|_| size > 0) {
             numbers.push(f64::from(*number));
             numbers.extend(amounts.iter().map(|measure| measure[group]));
         }
+        ends.push(numbers.len());
     }
-    list_of(&(1..=groups).map(|group| group * width).collect::<Vec<_>>(), Arc::new(Float64Array::from(numbers)))
-}
-
-/// Merges the observations columns of several pages, each of which has this many `measures`.
-pub(super) fn merge_observations(columns: &[&ArrayRef], alignment: &Alignment, measures: usize) -> Result<ArrayRef> {
-    let span = |column: &&ArrayRef| {
-        let offsets = column.as_list::<i32>().value_offsets();
-        (offsets[column.len()] - offsets[0]) as usize
-    };
-    let total: usize = columns.iter().map(span).sum();
-    if total == 0 {
-        return Ok(unobserved(alignment.groups()));
-    }
-    let mut pieces = pieces_by_group(columns, alignment, measures);
-    for of_group in pieces.chunk_by_mut(|a, b| a.group == b.group) {
-        of_group.sort_by_key(|piece| piece.block);
-    }
-    let (mut numbers, mut ends) = (Vec::with_capacity(total), vec![0; alignment.groups()]);
-    // A number is in several pages if it is a level's, or if a block's rows were shuffled before grouping.
-    for same in pieces.chunk_by(|a, b| (a.group, a.block) == (b.group, b.block)) {
-        let start = numbers.len();
-        numbers.extend_from_slice(same[0].numbers);
-        for piece in &same[1..] {
-            numbers[start + 1..].iter_mut().zip(&piece.numbers[1..]).for_each(|(sum, part)| *sum += part);
-        }
-        ends[same[0].group as usize] = numbers.len();
-    }
-    close_empty_rows(&mut ends);
     list_of(&ends, Arc::new(Float64Array::from(numbers)))
-}
-
-/// One input page's observation of a group, as it is stored.
-#[derive(Clone, Copy, Default)]
-struct Piece<'a> {
-    group: u32,
-    block: BlockId,
-    numbers: &'a [f64],
-}
-
-/// A counting sort of the observations by group. It reads the pages in order, since they are seldom in any cache.
-fn pieces_by_group<'a>(columns: &[&'a ArrayRef], alignment: &'a Alignment, measures: usize) -> Vec<Piece<'a>> {
-    let (mut pieces, mut places) = (Vec::new(), vec![0; alignment.groups()]);
-    for (column, targets) in alignment.targets_of(columns) {
-        let Observations { offsets, numbers, width } = Observations::new(column, measures);
-        let mut start = offsets[0] as usize;
-        for (&group, &end) in targets.iter().zip(&offsets[1..]) {
-            while start < end as usize {
-                pieces.push(Piece { group, block: numbers[start] as BlockId, numbers: &numbers[start..start + width] });
-                places[group as usize] += 1;
-                start += width;
-            }
-        }
-    }
-    counts_to_starts(&mut places);
-    let mut sorted = vec![Piece::default(); pieces.len()];
-    for piece in pieces {
-        sorted[places[piece.group as usize] as usize] = piece;
-        places[piece.group as usize] += 1;
-    }
-    sorted
 }

@@ -16,6 +16,7 @@
 
 mod alignment;
 mod arrays;
+mod buckets;
 mod call;
 mod column;
 mod dictionary;
@@ -33,12 +34,14 @@ mod layout;
 mod measures;
 mod moments;
 mod numbers;
+mod observation_merge;
 mod observing;
 mod percentile;
 mod products;
 mod radix;
 mod replicate_totals;
 mod replicates;
+mod retiring;
 mod scatter;
 mod state;
 #[cfg(test)]
@@ -46,9 +49,9 @@ mod tests;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{concat, take};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 
 use self::alignment::Alignment;
 pub use self::call::{Argument, Call, Function};
@@ -130,8 +133,8 @@ impl Aggregation {
             // A count of values that are never NULL shares its buffer with the count of rows. Merge that buffer only
             // once.
             let is_same_buffer = |&other: &usize| {
-                let shares =
-                    |page: &&Page| page.batch().column(other).to_data().ptr_eq(&page.batch().column(place).to_data());
+                let start = |page: &Page, it| page.batch().column(it).as_primitive::<Int64Type>().values().as_ptr();
+                let shares = |page: &&Page| start(page, other) == start(page, place);
                 matches!((state, &self.layout.states[other - first_state]), (State::Count(_), State::Count(_)))
                     && pages.iter().all(shares)
             };
@@ -141,7 +144,7 @@ impl Aggregation {
             });
         }
         if self.observable {
-            columns.push(measures::merge_observations(&column(columns.len()), &alignment, self.measures().len())?);
+            columns.push(observation_merge::merge(&column(columns.len()), &alignment, self.measures().len())?);
         }
         self.page(columns)
     }

@@ -21,6 +21,11 @@ impl Aggregation {
         Aggregation::assemble(self.keys, self.layout, false)
     }
 
+    /// Whether pages have room for observations.
+    pub fn is_observable(&self) -> bool {
+        self.observable
+    }
+
     /// Records fewer moments, given that calls are combined in one expression only within each of the `joint` sets.
     pub fn with_joint_calls(mut self, joint: &[Vec<usize>]) -> Aggregation {
         self.layout.plan_moments(joint);
@@ -100,14 +105,14 @@ impl Aggregation {
                     // A random group's rows also count toward the totals of their level.
                     let (totals, level) = (totals(), moments::replicate_of(number).map(|(level, _)| level));
                     let of_level = level.map(|level| (level, totals.clone()));
-                    measures::observe(&Vec::from_iter(of_level.into_iter().chain([(number, totals)])), rows.groups)?
+                    measures::observe(&Vec::from_iter(of_level.into_iter().chain([(number, totals)])), &rows.sizes)?
                 }
                 Some(Observe::Level(level)) if !units.is_empty() => {
                     self.observe_replicates(level, rows, &totals(), units)?
                 }
                 Some(Observe::Level(level)) => {
                     let states = self.layout.measured_states();
-                    measures::observe(&self.layout.moments.observe(level, &states, rows, totals()), rows.groups)?
+                    measures::observe(&self.layout.moments.observe(level, &states, rows, totals()), &rows.sizes)?
                 }
                 None => measures::unobserved(rows.groups),
             });

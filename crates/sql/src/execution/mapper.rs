@@ -2,7 +2,7 @@
 //!
 //! Invariant: a chunk's page depends only on the plan and the block, so a retried map task produces the same bytes.
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use firstlight_compute::{Fetch, MapOutput, Page};
 use firstlight_model::{BlockId, Chunk, Plan};
 
@@ -56,6 +56,10 @@ impl Mapper {
 
     pub(crate) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (observe, weight) = (self.reader.observation(chunk), self.reader.weight(chunk.block));
+        if self.reader.can_mark_retired(chunk) && self.grouping.aggregation.is_observable() {
+            let (page, skipped_records) = self.aggregate_with_retired(chunk.block)?;
+            return Ok(MapOutput { page, weight, skipped_records });
+        }
         let (mut page, skipped_records) = aggregate_chunk(&self.grouping, observe, |sink, retired| {
             self.pass(
                 |sink| self.reader.read(chunk.block, &WHOLE, sink, &mut |rows| self.pipeline.run(rows, retired)),
@@ -67,6 +71,17 @@ impl Mapper {
             page = self.grouping.aggregation.retain_single_rows(&page)?;
         }
         Ok(MapOutput { page, weight, skipped_records })
+    }
+
+    /// Aggregates a block's own rows and its retired ones in one pass.
+    fn aggregate_with_retired(&self, block: BlockId) -> Result<(Page, u64)> {
+        let mut grouper = self.grouping.aggregation.grouper();
+        let skipped_records = self.pass(|sink| self.reader.read_marking_retired(block, sink), &mut |rows| {
+            self.grouping.update(&mut grouper, &rows)?;
+            grouper.mark_retired(rows.carried[0].as_boolean().values());
+            Ok(())
+        })?;
+        Ok((grouper.finish(None)?, skipped_records))
     }
 
     /// The table columns that the batches given to [`Mapper::map_batches`] must have.

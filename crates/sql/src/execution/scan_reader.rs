@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::BooleanArray;
 use firstlight_compute::Fetch;
 use firstlight_compute::aggregate::{Observe, READ_WHOLE};
 use firstlight_model::{BlockId, Chunk, Plan, Scan};
@@ -102,6 +103,30 @@ impl ScanReader {
                 retired(sample.retire((block, drawn), &batch, wanted, &filter)?)?;
             }
             sink(filter.apply(batch, wanted)?)?;
+        }
+        Ok(batches.skipped_records())
+    }
+
+    /// Whether all that a chunk observes is the moments of its retired rows, so that it can be read by
+    /// [`ScanReader::read_marking_retired`].
+    pub(crate) fn can_mark_retired(&self, chunk: &Chunk) -> bool {
+        self.retires && self.sample.as_ref().is_some_and(|it| !it.assigns_units) && self.observation(chunk).is_none()
+    }
+
+    /// Like [`ScanReader::read`], but the retired rows stay among the others, and a carried column marks them. That spares
+    /// them a second pass through the filter and the operators.
+    pub(crate) fn read_marking_retired(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
+        let Some(sample) = self.sample.as_ref().filter(|_| !self.is_ruled_out(block)) else { return Ok(0) };
+        let filter = self.scan_filter.for_block(block);
+        let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
+        let (mut unsampled, mut drawn) = (sample.unsampled_rows(block)?, sample.drawn_rows(block)?);
+        while let Some(batch) = batches.next_packed() {
+            let batch = batch?;
+            let is_unsampled = unsampled.next_rows(batch.num_rows())?;
+            let is_drawn = drawn.next_rows(&is_unsampled);
+            // The sample's extreme rows are neither.
+            let wanted = BooleanArray::from(is_unsampled.values() | is_drawn.values());
+            sink(filter.apply_carrying(batch, vec![Arc::new(is_drawn)], Some(wanted))?)?;
         }
         Ok(batches.skipped_records())
     }

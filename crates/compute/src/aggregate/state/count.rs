@@ -3,27 +3,25 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::Int64Type;
 
 use super::{GroupedRows, Selection};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::column::for_each_null;
+use crate::aggregate::scatter::count_by_group;
 
-/// Counts each group's selected rows. It visits only the selected rows or only the others, whichever are fewer.
+/// Counts each group's selected rows. If the others are few, it visits only those.
 pub(super) fn accumulate(selection: &Selection, rows: &GroupedRows) -> ArrayRef {
     let group = |row: usize| rows.group_of_row[row] as usize;
     let counts = match rows.mask(selection) {
         None => rows.sizes.clone(),
-        Some(mask) if 2 * mask.null_count() < mask.len() => {
+        Some(mask) if 5 * mask.null_count() < mask.len() => {
             let mut counts = rows.sizes.to_vec();
             for_each_null(Some(&mask), |row| counts[group(row)] -= 1);
             counts.into()
         }
-        Some(mask) => {
-            let mut counts = vec![0; rows.groups];
-            mask.valid_indices().for_each(|row| counts[group(row)] += 1);
-            counts.into()
-        }
+        Some(_) => ScalarBuffer::from(count_by_group(&rows.route(selection), rows.groups + 1)).slice(0, rows.groups),
     };
     Arc::new(Int64Array::new(counts, None))
 }

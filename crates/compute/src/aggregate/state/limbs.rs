@@ -10,9 +10,9 @@ use std::ops::RangeInclusive;
 
 use arrow::array::ArrayRef;
 
+use super::short_sums;
 use super::terms::{EXPONENT_BIAS, FRACTION_BITS, UNIT_BIT};
-use crate::aggregate::arrays::binary_of;
-use crate::aggregate::exact::{self, DIGIT_BITS, special};
+use crate::aggregate::exact::DIGIT_BITS;
 use crate::aggregate::scatter::sum_by_group;
 use crate::error::Result;
 
@@ -21,6 +21,9 @@ const LIMB_BITS_MAX: usize = 50;
 
 /// Below this exponent field, no constant that rounds overflows.
 const EXPONENT_MAX: usize = 1900;
+
+/// With this many rows for each entry of a dictionary, it is the entries that are split.
+const ROWS_PER_SPLIT_ENTRY: usize = 8;
 
 /// Each group's sum of finite `values`, whose exponent fields lie in `exponents` unless they are zero. `None` if that
 /// range is too wide. With `codes`, `values` is a dictionary.
@@ -65,23 +68,26 @@ where
     };
     let add = |a: [i64; N], b: [i64; N]| std::array::from_fn(|limb| a[limb] + b[limb]);
     let sums = match codes {
+        Some(codes) if values.len() * ROWS_PER_SPLIT_ENTRY <= codes.len() => {
+            let entries = Vec::from_iter(values.iter().map(|&value| split(value)));
+            sum_by_group(routes, codes, groups + 1, |code| entries[usize::from(code)], add)
+        }
         Some(codes) => sum_by_group(routes, codes, groups + 1, |code| split(values[usize::from(code)]), add),
         None => sum_by_group(routes, values, groups + 1, split, add),
     };
 
     let bits = exponents.map(|exponent| exponent + UNIT_BIT - EXPONENT_BIAS);
     let lowest = bits[0] / DIGIT_BITS;
-    let mut cells = vec![0; bits[N - 1] / DIGIT_BITS - lowest + 1];
-    let (mut bytes, mut ends) = (Vec::new(), Vec::with_capacity(groups));
-    for limbs in &sums[..groups] {
-        for (bit, &limb) in bits.iter().zip(limbs) {
-            cells[bit / DIGIT_BITS - lowest] += i128::from(limb) << (bit % DIGIT_BITS);
+    let of_group = |group: usize| {
+        let mut cells = [0; short_sums::PLACES_MAX];
+        for (bit, &limb) in bits.iter().zip(&sums[group]) {
+            let (place, shifted) = (bit / DIGIT_BITS - lowest, i128::from(limb) << (bit % DIGIT_BITS));
+            cells[place] += i64::from(shifted as u32);
+            cells[place + 1] += (shifted >> DIGIT_BITS) as i64;
         }
-        exact::encode(lowest, &cells, special::NONE, &mut bytes);
-        ends.push(bytes.len());
-        cells.fill(0);
-    }
-    binary_of(&ends, bytes)
+        cells
+    };
+    short_sums::encode(lowest..bits[N - 1] / DIGIT_BITS + 2, groups, of_group)
 }
 
 #[cfg(test)]

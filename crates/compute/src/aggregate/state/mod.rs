@@ -9,6 +9,7 @@ mod limbs;
 mod pairs;
 mod rows;
 pub(super) mod sampled_values;
+mod short_sums;
 pub(super) mod sketch;
 mod sum;
 mod terms;

@@ -9,13 +9,15 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder}
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use firstlight_storage::simd;
 
-use crate::aggregate::column::{for_each_null, nulls_of};
+use crate::aggregate::column::nulls_of;
 use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
 use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::error::failure;
 use crate::aggregate::numbers::to_double;
 use crate::aggregate::radix::counts_to_starts;
+use crate::aggregate::scatter::count_by_group;
 use crate::error::Result;
 
 /// The rows that pass a filter, and in which none of some arguments is NULL. By default, all of them.
@@ -31,7 +33,7 @@ pub(in crate::aggregate) struct GroupedRows<'a> {
     arguments: &'a [Vec<ArrayRef>],
     filters: &'a [Vec<BooleanArray>],
     /// How many rows each group has.
-    pub(super) sizes: ScalarBuffer<i64>,
+    pub sizes: ScalarBuffer<i64>,
 }
 
 impl<'a> GroupedRows<'a> {
@@ -47,8 +49,7 @@ impl<'a> GroupedRows<'a> {
 
     /// The same rows, in other groups.
     pub fn regrouped(&self, group_of_row: Vec<u32>, groups: usize) -> GroupedRows<'a> {
-        let mut sizes = vec![0; groups];
-        group_of_row.iter().for_each(|&group| sizes[group as usize] += 1);
+        let sizes = count_by_group(&group_of_row, groups);
         GroupedRows::new(group_of_row, sizes, self.arguments, self.filters)
     }
 
@@ -112,7 +113,7 @@ impl<'a> GroupedRows<'a> {
             return Cow::Borrowed(&self.group_of_row);
         };
         let mut routes = self.group_of_row.clone();
-        for_each_null(Some(&mask), |row| routes[row] = self.groups as u32);
+        simd::fill_where(&mut routes, mask.inner(), false, self.groups as u32);
         Cow::Owned(routes)
     }
 

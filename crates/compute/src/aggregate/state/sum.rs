@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray, Decimal128Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
 
-use super::{GroupedRows, Selection, terms};
+use super::{GroupedRows, Selection, short_sums, terms};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of, binary_rows};
 use crate::aggregate::dictionary::DictionaryEncoded;
@@ -149,7 +149,7 @@ impl Sum {
     where
         T: ArrowPrimitiveType<Native: Into<i128>>,
     {
-        let mut sums = vec![0i128; rows.groups];
+        let mut sums = Vec::new();
         // Each batch has sums of its own, so where those outnumber its rows the batches are joined.
         let batches = match rows.batches(self.argument) {
             batches if batches.len() > 1 && batches.len() * rows.groups > routes.len() => {
@@ -163,9 +163,14 @@ impl Sum {
                 None => (cast(batch, data_type)?, None),
             };
             let of_batch = add_integers(values.as_primitive::<T>().values(), codes.as_deref(), routes, rows.groups + 1);
-            sums.iter_mut().zip(of_batch).for_each(|(sum, part)| *sum += part);
+            if sums.is_empty() {
+                sums = of_batch;
+            } else {
+                sums.iter_mut().zip(&of_batch[..rows.groups]).for_each(|(sum, part)| *sum += part);
+            }
             routes = &routes[batch.len()..];
         }
+        sums.resize(rows.groups, 0);
         Ok(narrow_column(sums))
     }
 
@@ -177,6 +182,9 @@ impl Sum {
                 targets.iter().zip(sums).for_each(|(&group, sum)| totals[group as usize] += sum);
             }
             return Ok(narrow_column(totals));
+        }
+        if let Some(merged) = short_sums::merge(columns, alignment) {
+            return merged;
         }
         let sums = binary_rows(columns);
         let mut adder = Adder::new();

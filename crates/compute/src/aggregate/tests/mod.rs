@@ -4,6 +4,7 @@ mod edges;
 mod large;
 mod random;
 mod reference;
+mod retiring;
 mod types;
 
 use std::sync::Arc;

@@ -1,0 +1,108 @@
+//! Puts rows in order of hash without sorting them.
+//!
+//! A *bucket* is a narrow range of hashes, with one bit in a bitmap. Each row sets its bucket's bit, and the bucket's number
+//! is then the count of set bits before it. There are so many more buckets than rows that few hold two keys.
+//!
+//! Invariant: the buckets that hold a row are numbered from zero, without gaps, in order of hash.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use firstlight_storage::simd;
+
+/// With this many buckets for each row, one key in 64 finds its bucket taken.
+const BUCKETS_PER_ROW: u64 = 32;
+
+/// The bitmap has at most this many bits, which stay in the processor's second cache, unless that is too few for each row.
+const CACHED_BUCKETS: u64 = 1 << 21;
+const BUCKETS_PER_ROW_MIN: u64 = 8;
+
+pub(super) struct Buckets {
+    pub of_row: Vec<u32>,
+    /// The last row of each bucket.
+    pub last_rows: Vec<u32>,
+}
+
+impl Buckets {
+    pub fn of(hashes: &[u32]) -> Buckets {
+        let (least, greatest) = simd::bounds(hashes).unwrap_or_default();
+        let (rows, span) = (hashes.len() as u64, u64::from(greatest - least) + 1);
+        let buckets = (BUCKETS_PER_ROW * rows).min(CACHED_BUCKETS.max(BUCKETS_PER_ROW_MIN * rows));
+        let scale = (buckets.min(span).min(1 << 31) << 32) / span;
+        let bit_of = move |hash: u32| ((u64::from(hash - least) * scale) >> 32) as u32;
+        let mut of_row = simd::mapped(hashes, bit_of);
+        let last_rows = rank(&mut of_row, bit_of(greatest));
+        Buckets { of_row, last_rows }
+    }
+
+    /// Each row whose keys differ from those of its bucket's last row, and each such last row. Some are named twice.
+    pub fn contested_rows(&self, hashes: &[u32], keys: &[ArrayRef]) -> Vec<u32> {
+        let mut rows = Vec::new();
+        for key in keys {
+            match key.data_type() {
+                DataType::Int32 => self.find_differing(key.as_primitive::<Int32Type>().values(), &mut rows),
+                DataType::Int64 => self.find_differing(key.as_primitive::<Int64Type>().values(), &mut rows),
+                _ => {
+                    let strings = key.as_binary::<i32>();
+                    self.find(
+                        |a, b| a != b && (hashes[a] != hashes[b] || strings.value(a) != strings.value(b)),
+                        &mut rows,
+                    );
+                }
+            }
+            if let Some(nulls) = key.nulls() {
+                self.find(|a, b| nulls.is_valid(a) != nulls.is_valid(b), &mut rows);
+            }
+        }
+        rows
+    }
+
+    fn find_differing<T: Copy + Eq>(&self, words: &[T], found: &mut Vec<u32>) {
+        if self.last_rows.len() == words.len() {
+            return;
+        }
+        let of_bucket = Vec::from_iter(self.last_rows.iter().map(|&row| words[row as usize]));
+        for (row, (&word, &bucket)) in words.iter().zip(&self.of_row).enumerate() {
+            if word != of_bucket[bucket as usize] {
+                found.extend([row as u32, self.last_rows[bucket as usize]]);
+            }
+        }
+    }
+
+    fn find(&self, differ: impl Fn(usize, usize) -> bool, found: &mut Vec<u32>) {
+        for (row, &bucket) in self.of_row.iter().enumerate() {
+            let last = self.last_rows[bucket as usize];
+            if differ(row, last as usize) {
+                found.extend([row as u32, last]);
+            }
+        }
+    }
+}
+
+/// Replaces each of `bits`, none of which is above `highest`, by how many distinct ones are below it. Returns the last
+/// position of each distinct one.
+pub(super) fn rank(bits: &mut [u32], highest: u32) -> Vec<u32> {
+    simd::vectorised(
+        #[inline(always)]
+        || rank_by_bitmap(bits, highest),
+    )
+}
+
+#[inline(always)]
+fn rank_by_bitmap(bits: &mut [u32], highest: u32) -> Vec<u32> {
+    let mut bitmap = vec![0_u64; highest as usize / 64 + 1];
+    for &bit in &*bits {
+        bitmap[bit as usize / 64] |= 1 << (bit % 64);
+    }
+    let (mut set_before, mut count) = (vec![0; bitmap.len()], 0);
+    for word in 0..bitmap.len() {
+        set_before[word] = count;
+        count += bitmap[word].count_ones();
+    }
+    let mut last_rows = vec![0; count as usize];
+    for (row, bit) in bits.iter_mut().enumerate() {
+        let word = *bit as usize / 64;
+        *bit = set_before[word] + (bitmap[word] & ((1 << (*bit % 64)) - 1)).count_ones();
+        last_rows[*bit as usize] = row as u32;
+    }
+    last_rows
+}
