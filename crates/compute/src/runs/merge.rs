@@ -7,6 +7,9 @@
 use std::iter;
 use std::vec;
 
+use arrow::array::AsArray;
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::UInt32Type;
 use firstlight_model::Failure;
 
 use super::accounting::{DerivedLimits, Purpose};
@@ -87,7 +90,7 @@ struct MergePass<C> {
 
 impl<C: Combine> MergePass<C> {
     fn new(runs: &[Run], range: HashRange, combiner: C) -> MergePass<C> {
-        let inputs = runs.iter().map(|run| MergeInput { reader: run.reader(range), head: None, bytes_per_row: 0.0 });
+        let inputs = runs.iter().map(|run| MergeInput { reader: run.reader(range), head: None });
         MergePass {
             inputs: inputs.collect(),
             combiner,
@@ -101,6 +104,7 @@ impl<C: Combine> MergePass<C> {
         self.inputs.retain(|input| input.head.is_some());
 
         let end = self.window_end();
+        let has_huge_rows = self.heads().map(|head| head.bytes_per_row).sum::<f64>() > self.budget.window_bytes as f64;
         let mut pieces = Vec::with_capacity(self.inputs.len());
         let mut contributors = 0;
         for input in &mut self.inputs {
@@ -113,7 +117,7 @@ impl<C: Combine> MergePass<C> {
             return Ok(pieces);
         }
         // A window passes its size only if its rows are huge, and measuring every window would be slow.
-        if self.inputs.iter().map(|input| input.bytes_per_row).sum::<f64>() > self.budget.window_bytes as f64 {
+        if has_huge_rows {
             reserve_if_large(2 * pieces.iter().map(used_bytes).sum::<u64>() as usize)?;
         }
         let pages = split(self.combiner.merge(&pieces)?, self.budget.page_bytes);
@@ -136,16 +140,19 @@ impl<C: Combine> MergePass<C> {
         Ok(())
     }
 
+    fn heads(&self) -> impl Iterator<Item = &Head> {
+        self.inputs.iter().filter_map(|input| input.head.as_ref())
+    }
+
     /// Where the next hash window ends. Hashes are uniform, so the density of the current pages says how wide a window
     /// of the right size is. In case they mislead, the window never goes past the end of any input's next page.
     fn window_end(&self) -> u64 {
-        let heads = || self.inputs.iter().filter_map(|input| Some((input.head.as_ref()?, input.bytes_per_row)));
-        let start = heads().map(|(head, _)| hashes_of(head).start).min().unwrap_or(0);
-        let bytes_per_hash: f64 = heads()
-            .map(|(head, bytes_per_row)| head.rows() as f64 * bytes_per_row / (hashes_of(head).end - start) as f64)
-            .sum();
-        let width = ((self.budget.window_bytes as f64 / bytes_per_hash) as u64).max(1);
-        let next_page_ends = self.inputs.iter().filter_map(|input| Some(input.reader.peek()?.hashes.end));
+        let start = self.heads().map(|head| u64::from(head.hashes[head.taken])).min().unwrap_or(0);
+        let bytes_per_hash = |head: &Head| {
+            (head.hashes.len() - head.taken) as f64 * head.bytes_per_row / (head.past_last_hash - start) as f64
+        };
+        let width = ((self.budget.window_bytes as f64 / self.heads().map(bytes_per_hash).sum::<f64>()) as u64).max(1);
+        let next_page_ends = self.heads().filter_map(|head| Some(head.next_page?.end));
         next_page_ends.fold(start.saturating_add(width), u64::min)
     }
 }
@@ -170,9 +177,18 @@ impl<C: Combine> Iterator for MergePass<C> {
 /// A merge's cursor in one run.
 struct MergeInput {
     reader: RunReader,
-    /// The rows of the current page that no window has taken. Never an empty page.
-    head: Option<Page>,
+    head: Option<Head>,
+}
+
+/// The page that a merge has reached in one run, with what each window needs to know of it.
+struct Head {
+    page: Page,
+    hashes: ScalarBuffer<u32>,
+    /// How many of its rows earlier windows took. It is never all of them.
+    taken: usize,
+    past_last_hash: u64,
     bytes_per_row: f64,
+    next_page: Option<HashRange>,
 }
 
 impl MergeInput {
@@ -180,25 +196,37 @@ impl MergeInput {
         if self.head.is_none()
             && let Some(page) = self.reader.next().transpose()?
         {
-            self.bytes_per_row = used_bytes(&page) as f64 / page.rows() as f64;
-            self.head = Some(page);
+            self.head = Some(Head {
+                hashes: page.batch().column(0).as_primitive::<UInt32Type>().values().clone(),
+                taken: 0,
+                past_last_hash: hashes_of(&page).end,
+                bytes_per_row: used_bytes(&page) as f64 / page.rows() as f64,
+                next_page: self.reader.peek().map(|next| next.hashes),
+                page,
+            });
         }
         Ok(())
     }
 
     /// Moves all the rows whose hashes are below `end` into `pieces`.
     fn take_below(&mut self, end: u64, pieces: &mut Vec<Page>) -> Result<()> {
-        while let Some(head) = self.head.take_if(|head| hashes_of(head).start < end) {
-            if hashes_of(&head).end > end {
+        while let Some(head) = self.head.as_mut().filter(|head| u64::from(head.hashes[head.taken]) < end) {
+            let rest = &head.hashes[head.taken..];
+            if head.past_last_hash > end {
                 // The piece is short and about to be read, so a scan beats a search that misses the cache at each step.
-                let below = head.hashes().iter().take_while(|&&hash| u64::from(hash) < end).count();
-                pieces.push(Page::new(head.batch().slice(0, below)));
-                self.head = Some(Page::new(head.batch().slice(below, head.rows() - below)));
+                let below = rest.iter().take_while(|&&hash| u64::from(hash) < end).count();
+                pieces.push(Page::new(head.page.batch().slice(head.taken, below)));
+                head.taken += below;
+                break;
+            }
+            let is_whole = head.taken == 0;
+            pieces.push(if is_whole {
+                head.page.clone()
             } else {
-                pieces.push(head);
-                if self.reader.peek().is_some_and(|page| page.hashes.start < end) {
-                    self.fill()?;
-                }
+                Page::new(head.page.batch().slice(head.taken, rest.len()))
+            });
+            if self.head.take().and_then(|head| head.next_page).is_some_and(|next| next.start < end) {
+                self.fill()?;
             }
         }
         Ok(())

@@ -120,12 +120,8 @@ impl PageTable {
         self.state.lock().usage.disk_bytes > 0
     }
 
-    /// Adds a page in memory, and returns the bytes charged for it. The caller must then make room for them.
-    pub fn push(&self, page: MemoryPage, metadata: PageMetadata) -> Result<u64> {
-        let memory_bytes = match &page {
-            MemoryPage::Plain(_) => metadata.bytes,
-            MemoryPage::Encoded(record) => record.len() as u64,
-        };
+    /// Adds a page in memory, and charges `memory_bytes` for it. The caller must then make room for them.
+    pub fn push(&self, page: MemoryPage, metadata: PageMetadata, memory_bytes: u64) -> Result<()> {
         self.update(|state| {
             if state.evicted {
                 return Err(evicted_error());
@@ -134,7 +130,7 @@ impl PageTable {
             state.offer_for_spilling(state.slots.len() - 1);
             state.usage.memory_bytes += memory_bytes;
             state.last_used = self.run_store.clock();
-            Ok(memory_bytes)
+            Ok(())
         })
     }
 
@@ -196,7 +192,8 @@ impl PageTable {
         })
     }
 
-    /// Claims the last page in memory for spilling, since a merge that is under way will need that one last.
+    /// Claims the last page in memory for spilling, since a merge that is under way will need that one last. Where
+    /// pages share an allocation, it is also the first of them that is charged for it.
     fn claim_a_page(&self) -> Option<(usize, MemoryPage, Arc<SpillFile>)> {
         let mut state = self.state.lock();
         let slot = state.spillable.pop()?;

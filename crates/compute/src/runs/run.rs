@@ -12,7 +12,7 @@ use firstlight_model::Failure;
 use super::accounting::{Purpose, Usage};
 use super::codec::encode;
 use super::page_table::{MemoryPage, PageMetadata, PageTable};
-use super::sizing::{hashes_of, owned, split, used_bytes};
+use super::sizing::{Pinned, hashes_of, owned, split, starts_its_parent, used_bytes};
 use super::store::RunStore;
 use crate::budget::reserve_if_large;
 use crate::error::Result;
@@ -20,6 +20,9 @@ use crate::page::{HashRange, Page, Pages};
 
 /// How many of its first hashes a run remembers.
 pub(super) const SAMPLED_HASHES: usize = 64;
+
+/// The pages that are cut from one larger page may share its allocations, if those are no more than this many pages.
+const SHARED_PAGES_MAX: u64 = 64;
 
 /// Immutable pages in hash order, in memory or on disk. A clone shares them.
 #[derive(Clone)]
@@ -169,6 +172,8 @@ impl Iterator for RunReader {
 pub struct RunWriter {
     holder: Holder,
     statistics: RunStatistics,
+    /// The allocations that the last page was left in, if it was cut from a larger one. They are charged already.
+    shared: Option<Pinned>,
     failure: Option<Failure>,
 }
 
@@ -178,6 +183,7 @@ impl RunWriter {
         RunWriter {
             holder: Holder::new(run_store.register_run(), purpose),
             statistics: RunStatistics::default(),
+            shared: None,
             failure: None,
         }
     }
@@ -188,11 +194,7 @@ impl RunWriter {
     pub fn push(&mut self, page: Page) -> Result<()> {
         if self.failure.is_none() {
             let page_bytes = self.holder.page_table.run_store().budget().page_bytes;
-            let append = |piece| {
-                let (piece, bytes) = owned(piece)?;
-                self.append(&piece, bytes, MemoryPage::Plain(piece.clone()))
-            };
-            self.failure = split(page, page_bytes).into_iter().try_for_each(append).err();
+            self.failure = split(page, page_bytes).into_iter().try_for_each(|piece| self.append_plain(piece)).err();
         }
         self.failure.clone().map_or(Ok(()), Err)
     }
@@ -205,7 +207,8 @@ impl RunWriter {
             return self.push(page);
         }
         // The record may be part of a larger buffer, which must not be pinned.
-        let appended = self.append(&page, bytes, MemoryPage::Encoded(Bytes::copy_from_slice(record)));
+        let appended =
+            self.append(&page, bytes, MemoryPage::Encoded(Bytes::copy_from_slice(record)), record.len() as u64);
         appended.inspect_err(|failure| self.failure = Some(failure.clone()))
     }
 
@@ -232,7 +235,28 @@ impl RunWriter {
         (page_bytes / 4..=page_bytes).contains(&bytes)
     }
 
-    fn append(&mut self, page: &Page, bytes: u64, form: MemoryPage) -> Result<()> {
+    /// A piece of a larger page is copied, so that spilling it frees its memory. But while there is memory to spare, the
+    /// pieces stay where they are, and the first is charged for all of them.
+    fn append_plain(&mut self, piece: Page) -> Result<()> {
+        let (page_table, used) = (&self.holder.page_table, used_bytes(&piece));
+        let page_bytes = page_table.run_store().budget().page_bytes;
+        let is_first = (page_bytes / 2..=page_bytes).contains(&used) && starts_its_parent(&piece);
+        let shared = self.shared.take();
+        if (is_first || shared.is_some()) && page_table.run_store().has_memory_to_spare() && !page_table.is_spilled() {
+            let pinned = Pinned::by(&piece);
+            let is_charged = shared.as_ref() == Some(&pinned);
+            if is_charged || is_first && pinned.bytes() <= SHARED_PAGES_MAX * page_bytes {
+                let charge = if is_charged { pinned.overhead_bytes } else { pinned.bytes() };
+                let bytes = used + pinned.overhead_bytes;
+                self.shared = Some(pinned);
+                return self.append(&piece, bytes, MemoryPage::Plain(piece.clone()), charge);
+            }
+        }
+        let (piece, bytes) = owned(piece)?;
+        self.append(&piece, bytes, MemoryPage::Plain(piece.clone()), bytes)
+    }
+
+    fn append(&mut self, page: &Page, bytes: u64, form: MemoryPage, memory_bytes: u64) -> Result<()> {
         let hashes = hashes_of(page);
         if hashes.start < self.statistics.past_last_hash {
             return Err(Failure::Transient(format!(
@@ -249,7 +273,7 @@ impl RunWriter {
         let distinct_hashes = page.hashes().chunk_by(u32::eq).map(|equal| equal[0]);
         statistics.first_hashes.extend(distinct_hashes.take(SAMPLED_HASHES - statistics.first_hashes.len()));
 
-        let memory_bytes = self.holder.page_table.push(form, PageMetadata { hashes, bytes })?;
+        self.holder.page_table.push(form, PageMetadata { hashes, bytes }, memory_bytes)?;
         self.holder.page_table.run_store().make_room(memory_bytes)
     }
 }

@@ -5,7 +5,7 @@
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, MutableArrayData, OffsetSizeTrait, RecordBatch, make_array};
 use arrow::array::{GenericByteViewArray, GenericListArray};
-use arrow::datatypes::{ByteViewType, DataType};
+use arrow::datatypes::{ByteViewType, DataType, UInt32Type};
 use arrow::error::ArrowError;
 use arrow_select::dictionary::garbage_collect_any_dictionary;
 use firstlight_model::Failure;
@@ -53,7 +53,7 @@ pub(super) fn split(page: Page, limit_bytes: u64) -> Vec<Page> {
 
 /// The page, copied if it pins much that it does not use, and the memory that it then takes.
 pub(super) fn owned(page: Page) -> Result<(Page, u64)> {
-    let (pinned, used) = (pinned_bytes(&page), used_bytes(&page));
+    let (pinned, used) = (Pinned::by(&page).bytes(), used_bytes(&page));
     // Only one group's values can be large. They may be copied here, and are copied twice if they are spilled.
     reserve_if_large(2 * used as usize)?;
     if pinned <= used + used / 8 + 4 * ARRAY_OVERHEAD_BYTES * page.batch().num_columns() as u64 {
@@ -62,7 +62,7 @@ pub(super) fn owned(page: Page) -> Result<(Page, u64)> {
     let columns = copy_all(page.batch().columns());
     let batch = columns.and_then(|columns| RecordBatch::try_new(page.batch().schema(), columns));
     let page = Page::new(batch.map_err(|error| Failure::Permanent(format!("cannot copy a page of state: {error}")))?);
-    let pinned = pinned_bytes(&page);
+    let pinned = Pinned::by(&page).bytes();
     Ok((page, pinned))
 }
 
@@ -111,21 +111,39 @@ fn without_unused_values(data: ArrayData) -> Result<ArrayData, ArrowError> {
     data.into_builder().child_data(children).build()
 }
 
-/// The memory that cannot be freed while the page lives.
-fn pinned_bytes(page: &Page) -> u64 {
-    let mut arrays: Vec<ArrayData> = page.batch().columns().iter().map(|column| column.to_data()).collect();
-    let mut allocations = Vec::new();
-    let mut overhead_bytes = 0;
-    while let Some(array) = arrays.pop() {
-        let buffers = array.buffers().iter().chain(array.nulls().map(|nulls| nulls.buffer()));
-        allocations.extend(buffers.map(|buffer| (buffer.data_ptr(), buffer.capacity().max(buffer.len()) as u64)));
-        arrays.extend_from_slice(array.child_data());
-        overhead_bytes += ARRAY_OVERHEAD_BYTES;
+/// The memory that cannot be freed while a page lives.
+#[derive(PartialEq, Eq)]
+pub(super) struct Pinned {
+    /// Each allocation's address and size, in order.
+    allocations: Vec<(usize, u64)>,
+    /// What the page's arrays take beside those.
+    pub overhead_bytes: u64,
+}
+
+impl Pinned {
+    pub fn by(page: &Page) -> Pinned {
+        let mut arrays: Vec<ArrayData> = page.batch().columns().iter().map(|column| column.to_data()).collect();
+        let (mut allocations, mut overhead_bytes) = (Vec::new(), 0);
+        while let Some(array) = arrays.pop() {
+            let buffers = array.buffers().iter().chain(array.nulls().map(|nulls| nulls.buffer()));
+            allocations.extend(buffers.map(|it| (it.data_ptr().addr().get(), it.capacity().max(it.len()) as u64)));
+            arrays.extend_from_slice(array.child_data());
+            overhead_bytes += ARRAY_OVERHEAD_BYTES;
+        }
+        // All the columns of a decoded page lie in one allocation.
+        allocations.sort_unstable();
+        allocations.dedup_by_key(|(address, _)| *address);
+        Pinned { allocations, overhead_bytes }
     }
-    // All the columns of a decoded page lie in one allocation.
-    allocations.sort_unstable();
-    allocations.dedup_by_key(|(address, _)| *address);
-    overhead_bytes + allocations.iter().map(|(_, bytes)| bytes).sum::<u64>()
+
+    pub fn bytes(&self) -> u64 {
+        self.overhead_bytes + self.allocations.iter().map(|(_, bytes)| bytes).sum::<u64>()
+    }
+}
+
+/// Whether the page has the first rows of whatever page it is a slice of.
+pub(super) fn starts_its_parent(page: &Page) -> bool {
+    page.batch().column(0).as_primitive::<UInt32Type>().values().inner().ptr_offset() == 0
 }
 
 /// The memory that a copy of the page would take.
@@ -140,6 +158,9 @@ fn used_by(array: &ArrayRef) -> usize {
     }
     fn used_by_views<Kind: ByteViewType>(views: &GenericByteViewArray<Kind>) -> usize {
         views.views().inner().len() + views.total_buffer_bytes_used()
+    }
+    if let Some(width) = array.data_type().primitive_width() {
+        return array.len() * width + array.nulls().map_or(0, |nulls| nulls.len().div_ceil(8));
     }
     // Arrow's own measure counts all the values behind a slice of views or of a dictionary.
     match array.data_type() {

@@ -43,6 +43,24 @@ fn a_slice_does_not_pin_its_parent() {
 }
 
 #[test]
+fn pieces_that_share_their_parent_are_charged_for_it_until_the_last_is_spilled() {
+    let (run_store, _folder) = run_store(1024 * MIB, u64::MAX);
+    let rows = ChunkLists::new(100_000, u64::MAX).rows([0]);
+    let parent = page(&rows);
+    let (pinned, first_hash) = (sizing::Pinned::by(&parent).bytes(), parent.hashes().as_ptr());
+    let run = Run::write(&run_store, Purpose::Reducing, [Ok(parent)]).unwrap();
+    let held = || run_store.usage(Purpose::Reducing).memory_bytes;
+
+    assert!(run.read(HashRange::ALL).count() > 4);
+    assert_eq!(run.read(HashRange::ALL).next().unwrap().unwrap().hashes().as_ptr(), first_hash);
+    assert!((pinned..pinned + 16 * KIB).contains(&held()));
+
+    run_store.spiller()(KIB);
+    assert_eq!(held(), 0);
+    assert!(collect(run.read(HashRange::ALL)).unwrap() == rows);
+}
+
+#[test]
 fn pages_are_split_by_bytes_but_never_within_a_hash() {
     let (run_store, _folder) = run_store(MIB, u64::MAX);
     let length = |key: u64| if key % 500 < 2 { 20_000 } else { 1 };
