@@ -77,7 +77,14 @@ impl TopK {
     }
 
     pub(crate) fn start(&self, exact: bool) -> TopKBuffer<'_> {
-        TopKBuffer { order: &self.order, length: self.length(exact), held: Vec::new(), held_bytes: 0, offered: 0 }
+        TopKBuffer {
+            order: &self.order,
+            length: self.length(exact),
+            held: Vec::new(),
+            bound: None,
+            held_bytes: 0,
+            offered: 0,
+        }
     }
 }
 
@@ -86,6 +93,8 @@ pub(crate) struct TopKBuffer<'a> {
     order: &'a Order,
     length: usize,
     held: Vec<RowBatch>,
+    /// The last of some k rows that were offered. No row after it is in the top k.
+    bound: Option<RowBatch>,
     pub held_bytes: usize,
     /// How many rows have been offered, including those that were discarded.
     pub offered: usize,
@@ -95,7 +104,14 @@ impl TopKBuffer<'_> {
     /// Adds rows. `enrich` runs only on the batch's own top k, to attach columns that are too costly to give to all.
     pub(crate) fn offer(&mut self, rows: RowBatch, enrich: impl FnOnce(RowBatch) -> Result<RowBatch>) -> Result<()> {
         self.offered += rows.count;
-        let rows = enrich(self.best_of(rows.decoded()?)?)?;
+        let mut rows = rows.decoded()?;
+        if let Some(bound) = &self.bound {
+            rows = self.order.not_after(rows, bound)?;
+            if rows.count == 0 {
+                return Ok(());
+            }
+        }
+        let rows = enrich(self.best_of(rows)?)?;
         self.held_bytes += rows.bytes();
         self.held.push(rows);
         if self.held.iter().map(|rows| rows.count).sum::<usize>() / 2 > self.length {
@@ -106,15 +122,20 @@ impl TopKBuffer<'_> {
     }
 
     /// The top k rows, in no particular order.
-    pub(crate) fn into_rows(self) -> Result<Option<RowBatch>> {
+    pub(crate) fn into_rows(mut self) -> Result<Option<RowBatch>> {
         self.best_held()
     }
 
-    fn best_held(&self) -> Result<Option<RowBatch>> {
+    fn best_held(&mut self) -> Result<Option<RowBatch>> {
         RowBatch::concat(&self.held)?.map(|rows| self.best_of(rows)).transpose()
     }
 
-    fn best_of(&self, rows: RowBatch) -> Result<RowBatch> {
-        if rows.count > self.length { self.order.first(&rows, self.length) } else { Ok(rows.unshared()?) }
+    fn best_of(&mut self, rows: RowBatch) -> Result<RowBatch> {
+        if rows.count <= self.length {
+            return Ok(rows.unshared()?);
+        }
+        let best = self.order.first(&rows, self.length)?;
+        self.bound = self.length.checked_sub(1).map(|last| best.slice(last, 1));
+        Ok(best)
     }
 }

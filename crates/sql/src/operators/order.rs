@@ -4,7 +4,8 @@
 
 use std::cell::Cell;
 
-use arrow::array::UInt32Array;
+use arrow::array::{Array, Scalar, UInt32Array};
+use arrow::compute::kernels::cmp::{gt, lt};
 use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
@@ -40,6 +41,20 @@ impl Order {
             keys.push(SortColumn { values: comparable(values), options: Some(*options) });
         }
         Ok([keys, bits].concat())
+    }
+
+    /// Drops those of `rows` that their first key alone puts after the one row of `bound`, if that key is a number.
+    pub(crate) fn not_after(&self, rows: RowBatch, bound: &RowBatch) -> Result<RowBatch> {
+        let Some((key, options)) = self.0.first() else { return Ok(rows) };
+        let bound = comparable(key.evaluate(bound)?);
+        if !bound.data_type().is_numeric() {
+            return Ok(rows);
+        }
+        let compare = if options.descending { lt } else { gt };
+        let is_after = compare(&comparable(key.evaluate(&rows)?), &Scalar::new(bound))?;
+        // Where either is NULL, the row stays.
+        let is_after = is_after.nulls().map_or_else(|| is_after.values().clone(), |it| is_after.values() & it.inner());
+        Ok(rows.filter(&(!&is_after).into())?)
     }
 
     /// The first `most` of `rows`, in order.
