@@ -16,6 +16,7 @@ use mimalloc::sys::mi_option_purge_delay;
 
 use crate::hybrid_allocator::{self, Hybrid};
 use crate::machine::{self, ResidentMemory};
+use crate::recent_blocks;
 
 #[global_allocator]
 static ALLOCATOR: Counting<Hybrid> = Counting(Hybrid);
@@ -25,6 +26,9 @@ const LEAST_BUDGET_FOR_HUGE_PAGES: ByteSize = ByteSize::gib(2);
 
 /// Each thread also leaves many ordinary pages half empty, which a still smaller budget cannot afford.
 const LEAST_BUDGET_FOR_THREAD_HEAPS: ByteSize = ByteSize::mib(256);
+
+/// The blocks that threads keep for reuse pin pages that a smaller budget may need back.
+const LEAST_BUDGET_FOR_RECENT_BLOCKS: ByteSize = ByteSize::gib(2);
 
 /// The allocator reads this before `main` begins, and never again.
 // Huge pages are off by default below `LEAST_BUDGET_FOR_HUGE_PAGES`, since they took an idle node to 109 MiB against 48
@@ -70,6 +74,9 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
     let resident = ResidentMemory::of_this_process()?;
     let near_bytes = budget.as_u64() / 4 * 3;
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
+    if budget >= LEAST_BUDGET_FOR_RECENT_BLOCKS {
+        recent_blocks::enable();
+    }
     let watch = move || {
         let (mut was_near, mut starting_until) = (false, Some(Instant::now() + START_UP));
         loop {

@@ -1,4 +1,5 @@
-//! An allocator that is mimalloc, except that a very small node takes its larger blocks from the C library.
+//! An allocator that is mimalloc, except that a very small node takes its larger blocks from the C library. Small
+//! blocks stay with mimalloc, which takes no lock for them, and pass through [`recent_blocks`].
 //!
 //! mimalloc keeps pages of up to 512 KiB for each thread and each size of block. A stream has two threads for each
 //! partition, and their half-empty pages came to 45 MiB. One shared heap wastes less than half of that.
@@ -12,8 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use mimalloc::MiMalloc;
 
-/// Most blocks are no larger than this. They stay with mimalloc, which takes no lock for them.
-const SMALL_BYTES_MAX: usize = 256;
+use crate::recent_blocks::{self, SMALL_BYTES_MAX, rounded};
 
 /// The largest new block that mimalloc is asked for.
 static MIMALLOC_BYTES_MAX: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -51,15 +51,30 @@ fn is_from_system(block: *mut u8, layout: Layout) -> bool {
     is_for_system(layout.size()) && !unsafe { mimalloc::sys::mi_any_heap_contains(block.cast()) }
 }
 
+#[inline]
+fn with_rounded_size(layout: Layout) -> Layout {
+    // SAFETY: only a small size changes, and it stays small.
+    unsafe { Layout::from_size_align_unchecked(rounded(layout.size()), layout.align()) }
+}
+
 // SAFETY: each call is passed on to the allocator that the block is from, or is to be from.
 unsafe impl GlobalAlloc for Hybrid {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if let Some(block) = recent_blocks::take(layout) {
+            return block;
+        }
+        let layout = with_rounded_size(layout);
         unsafe { if is_for_system(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if let Some(block) = recent_blocks::take(layout) {
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block;
+        }
+        let layout = with_rounded_size(layout);
         unsafe {
             if is_for_system(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
         }
@@ -69,7 +84,10 @@ unsafe impl GlobalAlloc for Hybrid {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         unsafe {
             match (is_from_system(block, layout), is_for_system(new_size)) {
-                (false, false) => MiMalloc.realloc(block, layout, new_size),
+                (false, false) if new_size > SMALL_BYTES_MAX => {
+                    MiMalloc.realloc(block, with_rounded_size(layout), new_size)
+                }
+                (false, false) if rounded(new_size) == rounded(layout.size()) => block,
                 (true, true) => System.realloc(block, layout, new_size),
                 _ => {
                     let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
@@ -86,7 +104,11 @@ unsafe impl GlobalAlloc for Hybrid {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         unsafe {
-            if is_from_system(block, layout) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) }
+            if is_from_system(block, layout) {
+                System.dealloc(block, layout);
+            } else if !recent_blocks::keep(block, layout) {
+                MiMalloc.dealloc(block, with_rounded_size(layout));
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ mod nodes;
 mod output;
 mod paths;
 mod query;
+mod recent_blocks;
 mod restart;
 mod send;
 mod settings;
