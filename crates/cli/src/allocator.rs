@@ -16,7 +16,7 @@ use mimalloc::sys::mi_option_purge_delay;
 
 use crate::hybrid_allocator::{self, Hybrid};
 use crate::machine::{self, ResidentMemory};
-use crate::recent_blocks;
+use crate::{recent_blocks, spare_blocks};
 
 #[global_allocator]
 static ALLOCATOR: Counting<Hybrid> = Counting(Hybrid);
@@ -29,6 +29,11 @@ const LEAST_BUDGET_FOR_THREAD_HEAPS: ByteSize = ByteSize::mib(256);
 
 /// The blocks that threads keep for reuse pin pages that a smaller budget may need back.
 const LEAST_BUDGET_FOR_RECENT_BLOCKS: ByteSize = ByteSize::gib(2);
+
+/// From three quarters of the budget up to seven eighths, one part in this many is kept as large spare blocks. A smaller
+/// budget cannot afford enough of them for a chunk.
+const SPARE_BLOCKS_SHARE: u64 = 32;
+const LEAST_BUDGET_FOR_SPARE_BLOCKS: ByteSize = ByteSize::gib(1);
 
 /// The allocator reads this before `main` begins, and never again.
 // Huge pages are off by default below `LEAST_BUDGET_FOR_HUGE_PAGES`, since they took an idle node to 109 MiB against 48
@@ -73,6 +78,7 @@ pub fn share_one_heap_if_small(budget: ByteSize) {
 pub fn keep_within(budget: ByteSize) -> Result<()> {
     let resident = ResidentMemory::of_this_process()?;
     let near_bytes = budget.as_u64() / 4 * 3;
+    let (full_bytes, spare_blocks_bytes) = (budget.as_u64() / 8 * 7, (budget.as_u64() / SPARE_BLOCKS_SHARE) as usize);
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     if budget >= LEAST_BUDGET_FOR_RECENT_BLOCKS {
         recent_blocks::enable();
@@ -80,8 +86,11 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
     let watch = move || {
         let (mut was_near, mut starting_until) = (false, Some(Instant::now() + START_UP));
         loop {
-            let spare_bytes = near_bytes.saturating_sub(resident.bytes());
+            let resident_bytes = resident.bytes();
+            let spare_bytes = near_bytes.saturating_sub(resident_bytes);
             let is_near = spare_bytes == 0;
+            let keeps_spares = is_near && budget >= LEAST_BUDGET_FOR_SPARE_BLOCKS && resident_bytes < full_bytes;
+            spare_blocks::set_limit(if keeps_spares { spare_blocks_bytes } else { 0 });
             if is_near != std::mem::replace(&mut was_near, is_near) {
                 // Purge first: memory that is already queued for purging would never be returned once the delay is 0.
                 mimalloc::collect(is_near);

@@ -1,5 +1,6 @@
 //! An allocator that is mimalloc, except that a very small node takes its larger blocks from the C library. Small
-//! blocks stay with mimalloc, which takes no lock for them, and pass through [`recent_blocks`].
+//! blocks stay with mimalloc, which takes no lock for them, and pass through [`recent_blocks`], as large ones do
+//! through [`spare_blocks`].
 //!
 //! mimalloc keeps pages of up to 512 KiB for each thread and each size of block. A stream has two threads for each
 //! partition, and their half-empty pages came to 45 MiB. One shared heap wastes less than half of that.
@@ -14,6 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use mimalloc::MiMalloc;
 
 use crate::recent_blocks::{self, SMALL_BYTES_MAX, rounded};
+use crate::spare_blocks;
 
 /// The largest new block that mimalloc is asked for.
 static MIMALLOC_BYTES_MAX: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -52,6 +54,11 @@ fn is_from_system(block: *mut u8, layout: Layout) -> bool {
 }
 
 #[inline]
+fn reused(layout: Layout) -> Option<*mut u8> {
+    recent_blocks::take(layout).or_else(|| spare_blocks::take(layout))
+}
+
+#[inline]
 fn with_rounded_size(layout: Layout) -> Layout {
     // SAFETY: only a small size changes, and it stays small.
     unsafe { Layout::from_size_align_unchecked(rounded(layout.size()), layout.align()) }
@@ -61,7 +68,7 @@ fn with_rounded_size(layout: Layout) -> Layout {
 unsafe impl GlobalAlloc for Hybrid {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if let Some(block) = recent_blocks::take(layout) {
+        if let Some(block) = reused(layout) {
             return block;
         }
         let layout = with_rounded_size(layout);
@@ -70,7 +77,7 @@ unsafe impl GlobalAlloc for Hybrid {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        if let Some(block) = recent_blocks::take(layout) {
+        if let Some(block) = reused(layout) {
             unsafe { block.write_bytes(0, layout.size()) };
             return block;
         }
@@ -106,7 +113,7 @@ unsafe impl GlobalAlloc for Hybrid {
         unsafe {
             if is_from_system(block, layout) {
                 System.dealloc(block, layout);
-            } else if !recent_blocks::keep(block, layout) {
+            } else if !recent_blocks::keep(block, layout) && !spare_blocks::keep(block, layout) {
                 MiMalloc.dealloc(block, with_rounded_size(layout));
             }
         }

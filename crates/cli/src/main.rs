@@ -25,6 +25,7 @@ mod send;
 mod settings;
 mod shell;
 mod signals;
+mod spare_blocks;
 mod stream;
 mod text_flags;
 mod token;
