@@ -60,6 +60,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 151 [The packed cache](151-the-packed-cache.md)
 - 152 [A node near its budget](152-a-node-near-its-budget.md)
 - 160 [Large state for less CPU](160-large-state-for-less.md)
+- 230 [What early answers add to a scan, and the scan's kernels](230-what-early-answers-add.md)
+- 231 [Large state: ranks in place of sorting](231-ranks-in-place-of-sorting.md)
+- 232 [The allocator's cache misses and page faults](232-the-allocators-misses.md)
 
 ## Estimates, and the wait for one
 
