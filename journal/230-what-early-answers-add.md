@@ -9,7 +9,7 @@ rush is the 72 of 80 questions that are not top-k queries, with the default samp
 
 The first profile of it had no function above 6%, but one clear cause. Retired rows were unpacked, filtered and grouped a second time, and unpacking
 every tile again to pick an eighth of its rows costs as much as picking them all. That second read alone was 20%, and 24% of `late_by_depot`.
-Hashing ranks, which was suspected, was 0.2%, since the masks are cached.
+Hashing ranks, which was suspected, was under 1%, since the masks are cached.
 
 ## Each change by itself
 
@@ -80,6 +80,6 @@ The 0.34 that `late_by_depot` once had was on 150 million rows and six threads. 
 
 ## What is left
 
-- The roofline is 2.3 ns a row for `late_by_depot`, and about 3 for each row that the rush scans. On four threads we are at 3.9 and 6.
+- The roofline is 2.3 ns a row for `late_by_depot`, and about 3 for each row that the rush scans. On four threads we are at 3.9 and about 6.
 - Each chunk opens its file, although every column is cached: 3%. Functions of times, such as `date_trunc`, run on every row: 3%.
 - Scans that miss both caches still [share nothing](151-the-packed-cache.md#sharing-scans). That was not attempted.

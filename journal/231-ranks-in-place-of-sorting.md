@@ -16,7 +16,7 @@ In the setting of [230](230-what-early-answers-add.md), with a sample of 1/28, t
 
 **Rows are put in order by a bitmap.** Each hash sets one of 17 to 32 bits for each row, and its rank among the set bits is its group. Only the few percent
 of rows that share a bit with another key are sorted. That is four passes with no unpredictable branch. It replaced the radix sort, its repairs and, for numbers, the cache of recent
-keys, in both the first grouping and merges. It has no switch, so its own gain is what the others leave, about 15%. It needs an instruction that counts bits: with none, `top_customers` takes 35% more.
+keys, in both the first grouping and merges. It had no switch, so its gain by itself is not known. It needs an instruction that counts bits: with none, `top_customers` takes 35% more.
 
 The others were each switched off in one running node. CPU seconds, with the default sample:
 

@@ -18,6 +18,7 @@ mod alignment;
 mod arrays;
 mod buckets;
 mod call;
+mod collections;
 mod column;
 mod dictionary;
 mod distribution;

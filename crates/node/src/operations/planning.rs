@@ -139,6 +139,9 @@ impl Planner {
             Submission { sql: Some(sql), program: None, options, session, .. } => {
                 self.plan_statement(user, &session, sql, options).await?
             }
+            Submission { sql: None, options: Options { time_zone: Some(_), .. }, .. } => {
+                return Err(Failure::Permanent("only a query takes a time_zone".to_owned()));
+            }
             Submission { sql: None, program: Some(program), files, options, .. } => {
                 let request = self.request(user, String::new(), options)?;
                 let windows = self.continuous.windows_of_program(&program.input).await?;
@@ -292,6 +295,7 @@ impl Planner {
             if views.iter().any(|(_, view)| sql::may_read_the_clock(&view.sql)) {
                 script.submitted = self.continuous.cluster_clock.date().await?;
             }
+            self.catalog.add_id_samples(&mut latest, &script.sql).await;
             self.continuous.add_tables(&script, &names, &mut latest.tables).await.map(|()| (script, latest))
         };
         let (request, mut latest) = Box::pin(retry_briefly(look_up)).await?;

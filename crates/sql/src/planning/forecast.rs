@@ -234,9 +234,12 @@ fn implied_groups(seen: f64, rows: f64) -> f64 {
 
 /// The most groups, distinct values or kept rows that so many `rows` can make. `None` for keys of which nothing is known.
 fn max_entries(split: &PlanSplit, rows: f64) -> Option<f64> {
-    let is_distinct = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if it.params.distinct);
+    let keeps_values = |call: &Expr| match call.clone().unalias() {
+        Expr::AggregateFunction(call) => call.params.distinct || call.func.name() == "list",
+        _ => false,
+    };
     let most = match &split.grouping {
-        Some(node) if node.aggr_expr.iter().any(is_distinct) => rows,
+        Some(node) if node.aggr_expr.iter().any(keeps_values) => rows,
         Some(_) => max_groups(split)?,
         None => split.rows_kept().map_or(rows, |kept| kept as f64),
     };
