@@ -1,5 +1,7 @@
 //! Tests of one partition, sequenced by hand so that a test controls the clock.
 
+mod revisions;
+
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
@@ -69,15 +71,9 @@ impl StreamFixture {
         let offset = reader.read(deadline, u64::MAX, &mut |message| builder.push(&message).map(|()| false)).unwrap();
         let (rows, judged, times) = builder.finish(from, clock).unwrap();
         let to = Position { seq: seq + 1, offset, watermark: judged.greatest - SECOND, ..judged };
-        let decision = Decision {
-            from,
-            to,
-            times: times.span(),
-            clock,
-            duplicates: Vec::new(),
-            conflicts: Vec::new(),
-            keys: vec![BatchId { key: seq.into(), body: seq }],
-        };
+        let keys = vec![BatchId { key: seq.into(), body: seq }];
+        let decision =
+            Decision { times: times.span(), keys, ..Decision::plain(from, to, clock, self.stream.revision()) };
         self.decisions.push(decision.clone());
         let page = self.decisions[(seq - seq % PAGE_DECISIONS) as usize..].to_vec();
         self.head = Head { position: to, page, keys_from: to.seq, ..self.head.clone() };
@@ -317,8 +313,8 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
     let (rows, position, _) = builder.finish(fixture.head.position, 0).unwrap();
     assert!(stream.batch_records_max() < 100_000 && rows.bytes < 16 << 20, "{} bytes", rows.bytes);
     assert_eq!(position.counts.rows(), 100_000);
-    assert_eq!(rows.batches().map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 100_000);
-    let column = rows.project(&[8]).unwrap()[0].column(0).clone();
+    assert_eq!(rows.batches(&stream).unwrap().map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 100_000);
+    let column = rows.project(&stream, &[8]).unwrap()[0].column(0).clone();
     let values = column.as_primitive::<Decimal128Type>().iter().enumerate();
     assert!(values.into_iter().all(|(row, value)| value == (row % 100 == 7).then_some(row as i128 * 100)));
 }
