@@ -18,7 +18,7 @@ use super::continued::ContinuedTable;
 use super::hidden_columns::is_hidden;
 use super::{
     aggregates, arithmetic, builtins, common_type, early_types, formats, forms, generators, group_by_all, instants,
-    interval_product, long_decimals, match_count, members, numeric, plan_limits, times, unknown_names, untyped_text,
+    interval_product, long_decimals, match_count, members, numeric, plan_limits, times, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -60,7 +60,7 @@ impl Functions {
             .chain(numeric::functions())
             .chain(builtins::functions())
             .chain(forms::marks())
-            .chain([untyped_text::function(), unknown_names::function(), group_by_all::function()])
+            .chain([untyped_text::function(), group_by_all::function()])
             .collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
         let ours: Vec<Arc<dyn ExprPlanner>> = vec![
@@ -71,7 +71,6 @@ impl Functions {
             Arc::new(formats::TemplateParsing),
             Arc::new(interval_product::IntervalProduct),
             Arc::new(untyped_text::StandIns),
-            Arc::new(unknown_names::Locator),
             Arc::new(members::Members),
         ];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();

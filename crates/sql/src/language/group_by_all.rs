@@ -14,7 +14,7 @@ use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Projection,
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Statement, Value};
 
 use super::kernel::stand_in;
-use super::{macros, scopes};
+use super::{macros, selects};
 
 /// A query cannot name this function, since its names are in lower case.
 const MARK: &str = "GROUP_BY_ALL";
@@ -25,7 +25,7 @@ pub(super) fn function() -> Arc<ScalarUDF> {
 
 pub(super) fn mark(statement: &mut Statement) -> crate::error::Result<()> {
     let call = macros::parse(&format!("\"{MARK}\"($1)"))?;
-    scopes::for_each_select(statement, |select, _| {
+    selects::for_each_select(statement, |select, _| {
         if matches!(select.group_by, GroupByExpr::All(_)) {
             let condition = select.having.take().unwrap_or_else(|| ast::Expr::value(Value::Boolean(true)));
             select.having = Some(macros::substitute(call.clone(), &[&condition]));

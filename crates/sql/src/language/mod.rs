@@ -1,6 +1,6 @@
 //! The SQL front end: from a query's text to DataFusion's optimised logical plan.
 //!
-//! [`syntax`] parses and normalises the text, and [`aliases`] binds its names against the [`catalog`]. [`rules`]
+//! [`syntax`] parses and normalises the text, and [`binder`] binds its names against the [`catalog`]. [`rules`]
 //! lists the rewrites and checks that then run. [`forms`] and [`builtins`] add what DataFusion lacks. Most other modules
 //! here each correct or refuse one construct for which DataFusion's answer would differ from DuckDB's.
 //!
@@ -8,10 +8,9 @@
 //! give a different answer on another run is refused here.
 
 mod aggregates;
-mod aliases;
 mod allowed;
-mod ambiguity;
 mod arithmetic;
+mod binder;
 mod build;
 mod builtins;
 pub(crate) mod by_value;
@@ -66,10 +65,9 @@ mod parameters;
 mod plan_limits;
 mod provenance;
 mod query_zone;
-mod replace;
 mod rows;
 mod rules;
-mod scopes;
+mod selects;
 mod set_operations;
 mod shadowing;
 mod subquery_names;
@@ -80,7 +78,6 @@ mod texts;
 mod ties;
 mod times;
 mod timestamp_text;
-mod unknown_names;
 mod untyped_text;
 mod using;
 mod views;
@@ -152,7 +149,7 @@ impl Query {
         let with_aliases = |error: Error| {
             let mut named = syntax.clone();
             let is_confused = matches!(&error, Error::Query(why) if why.to_string().contains("unqualified field"));
-            let may_help = is_confused && scopes::name_all(&mut named.statement);
+            let may_help = is_confused && selects::name_all(&mut named.statement);
             if may_help { plan(named).or(Err(error)) } else { Err(error) }
         };
         // In a subquery, it takes `depot.id` for a field of the column `depot`, and not for an outer table's column.
@@ -162,7 +159,7 @@ impl Query {
             }
             let mut renamed = syntax.clone();
             table_names::set_apart(&mut renamed.statement);
-            scopes::name_all(&mut renamed.statement);
+            selects::name_all(&mut renamed.statement);
             plan(renamed).or(Err(error))
         };
         plan(syntax.clone()).or_else(with_aliases).or_else(with_other_names).map_err(|error| {
@@ -198,7 +195,7 @@ impl Query {
         if environment.edition != SqlEdition::First {
             group_by_all::mark(&mut statement)?;
         }
-        let plan = rules::apply(aliases::plan(statement, &catalog)?, environment, &folded_fields)?;
+        let plan = rules::apply(binder::plan(statement, &catalog)?, environment, &folded_fields)?;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());

@@ -13,7 +13,7 @@ use firstlight_compute::budget::check_or_unwind;
 use firstlight_storage::tables::sql_type_name;
 
 use super::catalog::Catalog;
-use super::{Syntax, Tables, aliases, arithmetic, hidden_columns};
+use super::{Syntax, Tables, arithmetic, binder, hidden_columns};
 use crate::error::Result;
 use crate::semantics::CONFIG;
 
@@ -21,7 +21,7 @@ use crate::semantics::CONFIG;
 pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
     let Syntax { mut statement, mentioned, .. } = Syntax::parse(sql)?;
     hidden_columns::exclude_from_stars(&mut statement, tables);
-    let plan = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?;
+    let plan = binder::plan(statement, &Catalog::new(&mentioned, tables)?)?;
     // `None` where two places disagree. Such a parameter is bound as text, which each place reads in its own way.
     let mut types: HashMap<String, Option<DataType>> = HashMap::new();
     let mut decimals = HashMap::new();

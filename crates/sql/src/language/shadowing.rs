@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::common::Column;
+use datafusion::common::{Column, TableReference};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value,
     Visit, Visitor, VisitorMut,
@@ -59,8 +59,9 @@ pub(super) fn prefer_columns(select: &mut Select, order: Option<&mut OrderBy>, c
     }
 }
 
-/// Wraps a query in one that leaves out the columns that it gained from [`prefer_columns`].
-pub(super) fn hide_keys(query: &mut Query) {
+/// Wraps a query in one that leaves out the columns that it gained from [`prefer_columns`], and takes them out of
+/// its `columns`.
+pub(super) fn hide_keys(query: &mut Query, columns: &mut Vec<Column>) {
     let SetExpr::Select(select) = &*query.body else { return };
     let keys = Vec::from_iter(aliases_of(select).filter(|it| it.starts_with(SORT_KEY)).map(|it| format!("\"{it}\"")));
     if keys.is_empty() {
@@ -73,6 +74,8 @@ pub(super) fn hide_keys(query: &mut Query) {
     {
         std::mem::swap(&mut **subquery, query);
         *query = *outer;
+        columns.retain(|column| !column.name.starts_with(SORT_KEY));
+        columns.iter_mut().for_each(|column| column.relation = Some(TableReference::bare("SORTED")));
     }
 }
 

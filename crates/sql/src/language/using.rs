@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::syntax::parse_query;
 use super::walk::walk_mut;
-use super::{macros, scopes};
+use super::{macros, selects};
 use crate::error::{Error, Result};
 
 /// The expression that each merged column's name stands for.
@@ -41,7 +41,7 @@ fn spell_out_in(body: &mut SetExpr, order: Option<&mut OrderBy>, named: &mut usi
         _ => return Ok(()),
     };
     if merges_columns(select) {
-        select.from.iter_mut().for_each(|tables| scopes::name_subqueries(tables, "JOINED", named));
+        select.from.iter_mut().for_each(|tables| selects::name_subqueries(tables, "JOINED", named));
     }
     let mut shared = Shared::default();
     let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
