@@ -29,8 +29,8 @@ BLOATED = f"SELECT concat({','.join(['1'] * 250_000)})"
 # Its first block alone makes ten billion pairs, and the planning sample reads that block.
 EXPLOSIVE = "SELECT a.id % 7, sum(a.id + b.id) FROM ids a JOIN ids b ON a.one = b.one GROUP BY 1"
 
-# It reads nothing, but is planned again, long list and all, for each use of its alias.
-INTRICATE = f"SELECT id AS x, {', '.join(f'x + {i}' for i in range(190))} FROM ids WHERE id IN ({'1,' * 50_000}2)"
+# It reads nothing, but is planned again, long list and all, for each expression that might be its error.
+INTRICATE = f"SELECT {', '.join(f'id + {i}' for i in range(64))}, id::DATE FROM ids WHERE id IN ({'1,' * 100_000}2)"
 
 
 @pytest.fixture

@@ -34,7 +34,7 @@ REWRITTEN = {
         2* SELECT DISTINCT ON (<key> IS NULL, a.m) id, <value> AS x FROM <source> a <where> <total order>;
         SELECT DISTINCT ON (x) <key> AS x, id FROM <source> a <where> ORDER BY x <direction>, id DESC <limit>;
         6* SELECT id, <built> AS x FROM <table> a;
-        3* SELECT a.id, b.id AS x FROM <source> a ASOF <outer> JOIN <other> b ON <asof keys> <asof order> <where:ab>;
+        3* SELECT a.id, b.id AS x FROM <source> a ASOF <asof kind> JOIN <other> b ON <asof keys> <asof order> <where:ab>;
         FROM (SELECT <key> AS x, k, <int> AS y FROM <table> a <where>) PIVOT (sum(y) AS s, count(*) AS n FOR k IN (0,
         2));
         FROM (SELECT id, <int> AS x, <int> AS y FROM <table> a) UNPIVOT <nulls> (amount FOR measure IN (x, y));
@@ -46,7 +46,7 @@ REWRITTEN = {
     "in zone": """<zoned>::DATE; <zoned>::VARCHAR; hour(<zoned>); extract(<part> FROM <zoned>);
         <zoned> <compare> <moment>;
         date_diff('<unit>', <zoned>, <moment>); strftime(<zoned>, '%d %H:%M')""",
-    "outer": "; LEFT",
+    "asof kind": "; LEFT",
     "nulls": "; INCLUDE NULLS",
 }
 ZONES = ("UTC", "America/New_York", "Asia/Kolkata")

@@ -40,14 +40,19 @@ impl Binder<'_> {
     /// The definition of the alias that `name` means, if it means one that the planner would not find.
     fn resolve(&mut self, name: &Ident) -> Result<Option<Expr>> {
         let count = |columns: &[Column]| columns.iter().filter(|column| column.name == name.value).count();
-        let mut owners = self.scopes.iter().rev().filter(|scope| count(&scope.columns) + count(&scope.selected) > 0);
-        if let Some(owner) = owners.next() {
+        let has_name = |(_, scope): &(usize, &Scope)| count(&scope.columns) + count(&scope.selected) > 0;
+        let mut owners = self.scopes.iter().rev().enumerate().filter(has_name);
+        if let Some((levels_up, owner)) = owners.next() {
+            let is_shared = count(&owner.columns) > 1 && count(&owner.selected) == 0;
             // DataFusion would skip both columns, and silently take the outer query's.
-            if count(&owner.columns) > 1 && count(&owner.selected) == 0 && owners.next().is_some() {
+            if is_shared && owners.next().is_some() {
                 let why = format!("Ambiguous reference to {}, which several tables have; name its table", name.value);
                 return Err(Error::refusal_at(name.span, why));
             }
-            return Ok(None);
+            // A column that an outer query's `USING` has merged is found by the alias that it is selected under.
+            if !is_shared || levels_up == 0 {
+                return Ok(None);
+            }
         }
         let mut aliases = self.scopes.iter().rev().flat_map(|scope| scope.aliases.iter().map(move |it| (it, scope)));
         let Some((alias, scope)) = aliases.find(|(alias, _)| alias.name == name.value) else { return Ok(None) };
