@@ -102,8 +102,7 @@ fn what_cannot_be_repeated_or_is_not_a_query_is_refused() {
     for (sql, why) in [
         ("SELECT count(*) FROM scans WHERE random() < 0.5", "random() gives another value each time"),
         ("SELECT uuid()", "uuid() gives another value each time"),
-        ("SELECT array_agg(id) FROM scans", "depends on the order"),
-        ("SELECT DISTINCT ON (depot) depot, id FROM scans", "depends on the order"),
+        ("SELECT first_value(id) FROM scans", "write first(x ORDER BY t)"),
         ("SELECT * FROM scans TABLESAMPLE (10 PERCENT)", "random sample"),
         ("DROP TABLE scans", "Only SELECT"),
         ("INSERT INTO depots SELECT * FROM depots", "Only SELECT"),
