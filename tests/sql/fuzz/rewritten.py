@@ -34,9 +34,10 @@ REWRITTEN = {
         2* SELECT DISTINCT ON (<key> IS NULL, a.m) id, <value> AS x FROM <source> a <where> <total order>;
         SELECT DISTINCT ON (x) <key> AS x, id FROM <source> a <where> ORDER BY x <direction>, id DESC <limit>;
         6* SELECT id, <built> AS x FROM <table> a;
-        3* SELECT a.id, b.id AS x FROM <source> a ASOF <asof kind> JOIN <other> b ON <asof keys> <asof order> <where:ab>;
-        FROM (SELECT <key> AS x, k, <int> AS y FROM <table> a <where>) PIVOT (sum(y) AS s, count(*) AS n FOR k IN (0,
-        2));
+        3* SELECT a.id, b.id AS x FROM <source> a ASOF <asof kind> JOIN <other> b
+            ON <asof keys> <asof order> <where:ab>;
+        FROM (SELECT <key> AS x, k, <int> AS y FROM <table> a <where>)
+            PIVOT (sum(y) AS s, count(*) AS n FOR k IN (0, 2));
         FROM (SELECT id, <int> AS x, <int> AS y FROM <table> a) UNPIVOT <nulls> (amount FOR measure IN (x, y));
         SELECT i, <exact> AS x FROM <table> a, range(<small>, 3) r(i) WHERE <int> > i GROUP BY i;
         SELECT id, item FROM <table> a, unnest([<int>, a.k]) l(item) <where>;
