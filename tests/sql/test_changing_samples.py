@@ -13,7 +13,7 @@ from support.accuracy import Truth, first_with_intervals
 from support.cluster import Cluster, running_cluster
 from support.events import Event, estimates, final
 from support.oracle import Oracle
-from support.pause_points import paced
+from support.pause_points import between_cuts, paced
 from support.processes import wait_until
 from support.promises import assert_promises_kept
 from support.tables import Table
@@ -188,3 +188,34 @@ def test_a_streams_table_has_a_sample_that_follows_it(cluster):
         sample = cluster.api.json("GET", "/v1/tables/live")["sample"]
         assert sample["rows"] == len(addresses_in(files)) == pytest.approx(records / sample["one_in"], rel=0.15)
     assert cluster.api.json("GET", "/v1/tables/live_rejected")["sample"] is None
+
+
+def test_keys_are_counted_honestly_while_their_sample_lacks_some_of_their_rows(cluster, tmp_path):
+    """Half of the ids in the new file have earlier rows, and half are new."""
+    rows = "SELECT {} AS id, id % 10 AS k, {} AS step, i AS unread FROM range({}) r(i)"
+    sound = Table(tmp_path / "sound")
+    data.write_parquet(sound.path / "b.parquet", data.select(rows.format("i % 50000", "i // 50000", 200_000)), 4000)
+    data.write_parquet(sound.path / "a.parquet", data.select(rows.format("i + 40000", 9, 20_000)), 4000)
+    table, oracle = Table(shutil.copytree(sound.path, tmp_path / "t")), Oracle({"t": sound}, threads=2)
+    spoil_last_column(table.path / "a.parquet")
+    by_id = "SELECT min(k) AS k, max(step) AS last FROM t GROUP BY id"
+    queries = [
+        "SELECT k, count(DISTINCT id) AS ids, count(*) AS scans FROM t GROUP BY k",
+        f"SELECT k, count(*) AS ids, avg(last) AS last FROM ({by_id}) GROUP BY k",
+        "SELECT a.k, count(*) AS pairs FROM t a JOIN t b USING (id) WHERE a.step = 0 AND b.step = 9 GROUP BY 1",
+    ]
+    misses = []
+    for seed in range(4):
+        (table.path / "a.parquet").rename(tmp_path / "a.parquet")
+        cluster.add_tables({"t": table}, sample="1/8", sample_seed=seed, sample_by="id")
+        cluster.run("table", "wait", "t")
+        (tmp_path / "a.parquet").rename(table.path / "a.parquet")
+        cluster.add_tables({"t": table}, sample="1/8")
+        assert "a.parquet is corrupt" in cluster.fail("table", "wait", "t")
+        for sql in queries:
+            events = cluster.api.run(f"{sql} {between_cuts(3)}", receipt=True, every="10ms")
+            assert_promises_kept(events, sql, oracle)
+            misses += Truth(Query("behind", "estimate", ("k",), sql), oracle).misses(first_with_intervals(events))
+    assert len(misses) == 4 * 50
+    assert max(misses) < 2
+    assert sum(miss > 1 for miss in misses) < 0.1 * len(misses)

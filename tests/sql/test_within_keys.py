@@ -97,6 +97,16 @@ def test_receipts_and_exact_answers_hold(cluster, tables):
         assert final(events)["rows"] == final(cluster.api.run(sql, blocking=True))["rows"]
 
 
+def test_a_window_breaks_its_ties_alike_in_any_order_of_blocks(cluster, tables):
+    add(cluster, tables, "id")
+    tied = "SELECT depot, lag(hour) OVER (PARTITION BY id ORDER BY service) AS before FROM t"
+    sql = f"SELECT depot, count(before) AS n, sum(before) AS hours FROM ({tied}) GROUP BY 1 ORDER BY 1"
+    assert "for each key" in cluster.run("explain", sql)
+    in_stages = final(cluster.api.run(sql, blocking=True, small_rows=1000))["rows"]
+    for seed in range(3):
+        assert final(cluster.api.run(sql, seed=seed, reducers=1 + seed, maps=5 + seed))["rows"] == in_stages
+
+
 @pytest.mark.parametrize(
     ("column", "sql"),
     [

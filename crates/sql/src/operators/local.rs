@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::new_null_array;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
+use datafusion::common::{DFSchema, DFSchemaRef, DataFusionError, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableScanBuilder, TableSource};
 
@@ -23,6 +23,13 @@ impl TableSource for InMemoryRows {
     fn schema(&self) -> SchemaRef {
         Arc::new(Schema::empty())
     }
+}
+
+/// A plan that gives these decoded `rows`, without what they carry.
+pub(crate) fn scan_of(rows: RowBatch, schema: &DFSchemaRef) -> Result<LogicalPlan> {
+    let source = Arc::new(InMemoryRows(RowBatch::new(rows.columns, rows.count)));
+    let scan = TableScanBuilder::new("rows", source).build()?;
+    Ok(LogicalPlan::TableScan(TableScan { projected_schema: schema.clone(), ..scan }))
 }
 
 /// Evaluates `plan`, and returns all its rows, decoded.
@@ -101,10 +108,7 @@ pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatc
         }
         (LogicalPlan::Limit(_), [input]) => RowLimit::of(plan).map(|slice| input.slice(slice.skip, slice.fetch)),
         (_, [input]) if let Some(shared) = SharedInput::of(plan) => {
-            let source = Arc::new(InMemoryRows(RowBatch::new(input.columns.clone(), input.count)));
-            let scan = TableScanBuilder::new("input", source).build()?;
-            let projected_schema = shared.input.schema().clone();
-            evaluate(&shared.body_over(&LogicalPlan::TableScan(TableScan { projected_schema, ..scan }))?)
+            evaluate(&shared.body_over(&scan_of(input.clone(), shared.input.schema())?)?)
         }
         (LogicalPlan::Union(_), _) => {
             // One branch may carry intervals. The rows of the others get NULLs in their place.
