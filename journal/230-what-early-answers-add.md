@@ -53,6 +53,20 @@ A sampled row is aggregated with its moments, passes through its own block's ker
 a share *f* costs at least 1 + 2*f*, before any refresh. A table this small gives up to a quarter, and 1.15 needs *f* below 1/14. At 1/28, the profile has 5% in retiring, 10% in evaluating
 and 13% in merging, most of it for the eight top-k queries. A second attempt, at [those merges](231-ranks-in-place-of-sorting.md), gained too little.
 
+## To a usable estimate
+
+`bench/cost.py` on one node of four cores, with 20 million orders. The builds took turns, and all 1,920 jobs were right and passed the honesty gate. CPU ns for each row that an answer rests on:
+
+| | Old | New | |
+| --- | --- | --- | --- |
+| To usable, reference | 23, 28, 29 | 21, 23, 20 | **The goal of 15 is missed** |
+| To usable, orders | 40, 32, 31 | 34, 27, 28 | **Likewise** |
+| To exact, reference | 13.7, 13.4, 14.9 | 9.3, 8.0, 12.2 | |
+| To exact, orders | 18.0, 18.2, 12.5 | 12.6, 12.1, 10.0 | |
+
+An estimate rests on only a million rows or so, and takes about 27 ms, so a query's fixed costs weigh heavily. In a profile of 80 queries with `--until-error`, of which some ran to
+their end, mapping was 45%, evaluating 17%, merging 14%, the metadata 4% and planning 5%. The kernels alone cannot reach 15.
+
 ## Beside the peers
 
 `peers` on 30 million rows, with 16 threads on a quiet machine, as in [201](201-format-5-on-a-quiet-machine.md), whose figures are the old ones here. The two builds did not
