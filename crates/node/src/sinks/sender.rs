@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use super::messages::{self, Message};
 use super::source::{Sources, WindowFeed};
+use crate::cluster::quarantine::Statement;
 use crate::metrics::Metrics;
 use crate::scheduler::Priority;
 
@@ -141,7 +142,9 @@ impl Sender {
     async fn send(&mut self, windows: Vec<Window<ArrowRows>>, last: u64) -> Result<(), Failure> {
         let (SinkDefinition { to, .. }, count) = (&self.sink.definition, windows.len());
         let bytes_max = if self.session.writer.is_some() { MESSAGE_BYTES_MAX } else { usize::MAX };
-        let encoded = self.sources.followers.loader.pool.run(Priority::Quick, async move {
+        let pool = &self.sources.followers.loader.pool;
+        let account = Statement::new(&self.sink.user, &format!("sink {}", self.sink.name)).account(pool, None);
+        let encoded = pool.run_task(Priority::Quick, account, move || {
             windows.into_iter().map(|window| messages::of(window, bytes_max)).collect::<Result<Vec<_>, _>>()
         });
         let messages: Vec<Message> = encoded.await?.into_iter().flatten().collect();
