@@ -22,6 +22,7 @@ from support.workload import LATE_BY_DEPOT
 
 HOSTS = ["127.0.0.3", "127.0.0.4", "127.0.0.5"]
 TCP_LISTEN = "0A"
+LAST_PORT_OF_RAYS_WORKERS = 19999
 SECRET = "a-key-that-only-nodes-may-see"
 
 # The main job, slowed by a condition that is always true, so that it is still running when a node is killed.
@@ -85,6 +86,7 @@ def test_nodes_follow_rays_machines_and_outlive_its_head(
             client.run("table", "add", name, table.path, sample="off", **at)
         assert ready(cluster) == set(HOSTS[:2])
         assert ray.free_cores() == 0
+        assert min(listened_ports(pids(cluster)[HOSTS[0]])) > LAST_PORT_OF_RAYS_WORKERS
         assert SECRET in Path(f"/proc/{pids(cluster)[HOSTS[0]]}/environ").read_text()
 
         ray.join(HOSTS[2])

@@ -2,8 +2,8 @@
 //!
 //! Invariant: a message's key depends only on its window, so it is the same at every attempt and from every node.
 
-use firstlight_compute::{ArrowRows, budget};
 use firstlight_compute::answer::json;
+use firstlight_compute::{ArrowRows, budget};
 use firstlight_model::Failure;
 use firstlight_model::api::{Event, RowsKind, Window};
 use serde::Serialize;

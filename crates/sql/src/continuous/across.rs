@@ -5,13 +5,15 @@
 //!
 //! Invariant: what is carried depends only on the query's text and its earlier windows, so a later build can go on from it.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, TimestampMicrosecondArray, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, TimestampMicrosecondArray, UInt32Array};
 use arrow::compute::kernels::numeric::div;
-use arrow::compute::{cast, concat_batches, partition, sort_to_indices, take};
+use arrow::compute::{cast, concat_batches, filter_record_batch, not, partition, sort_to_indices, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimestampMicrosecondType};
+use arrow::row::{RowConverter, SortField};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Window, col, lit};
@@ -24,7 +26,7 @@ use crate::error::{Error, Result};
 use crate::language::calls_of;
 use crate::operators::{Expression, Operator, RowBatch, local, placeholder};
 
-/// The most that one call may remember. All of it is sorted at each window, and stored.
+/// The most that one call may remember. All of it is read at each window, and stored.
 const MEMORY_BYTES_MAX: usize = 64 << 20;
 
 /// The nodes of a query that have a call which reaches across windows.
@@ -145,8 +147,11 @@ impl Part {
         }
         let earlier = remembered.decode()?;
         let earlier = if earlier.num_rows() == 0 { RecordBatch::new_empty(self.schema.clone()) } else { earlier };
-        let batches = [conform(earlier.columns(), &self.schema)?, conform(&columns, &self.schema)?];
-        let mut all = RowBatch::from(concat_batches(&self.schema, &batches)?);
+        let (earlier, own) = (conform(earlier.columns(), &self.schema)?, conform(&columns, &self.schema)?);
+        let is_needed = self.are_in_groups_of(&earlier, &own)?;
+        let (untouched, earlier) =
+            (filter_record_batch(&earlier, &not(&is_needed)?)?, filter_record_batch(&earlier, &is_needed)?);
+        let mut all = RowBatch::from(concat_batches(&self.schema, [&earlier, &own])?);
         all.carried.push(Arc::new(UInt32Array::from_iter_values(0..all.count as u32)));
 
         // The node sorts its rows, which brings each group's together, with its latest last.
@@ -155,11 +160,26 @@ impl Part {
         if self.memory == Memory::Total {
             sorted.columns[self.inputs.len() - 1] = values.clone();
         }
-        *remembered = self.encode(&sorted.take(&self.rows_to_remember(&sorted, bounds)?)?)?;
+        let latest = concat_batches(&self.schema, [&untouched, &conform(&sorted.columns, &self.schema)?])?.into();
+        *remembered = self.encode(&RowBatch::take(&latest, &self.rows_to_remember(&latest, bounds)?)?)?;
         let own = sort_to_indices(&places, None, None)?.slice(earlier.num_rows(), rows.count);
         Ok(take(&values, &own, None)?)
     }
 
+    /// Which of the `earlier` rows are in a group that has some of a window's `own`. The others need not be computed again.
+    fn are_in_groups_of(&self, earlier: &RecordBatch, own: &RecordBatch) -> Result<BooleanArray> {
+        if self.partition_keys == 0 || earlier.num_rows() == 0 {
+            return Ok(vec![true; earlier.num_rows()].into());
+        }
+        let fields = self.schema.fields()[..self.partition_keys].iter();
+        let converter = RowConverter::new(fields.map(|field| SortField::new(field.data_type().clone())).collect())?;
+        let keys_of = |rows: &RecordBatch| converter.convert_columns(&rows.columns()[..self.partition_keys]);
+        let (earlier, own) = (keys_of(earlier)?, keys_of(own)?);
+        let groups: HashSet<_> = own.iter().collect();
+        Ok(Vec::from_iter(earlier.iter().map(|key| groups.contains(&key))).into())
+    }
+
+    /// Which rows to keep, of some in which each group's are together, and in order.
     fn rows_to_remember(&self, sorted: &RowBatch, bounds: &Range<i64>) -> Result<UInt32Array> {
         let last = match self.memory {
             Memory::Rows(count) => count,
