@@ -2,7 +2,7 @@
 
 **The problem.** A trial of daily use found three queries that were accepted and useless. `HAVING count(*) < 5` never fired when the feed died,
 since a window with no records had no state and was left out. `lag(count(*)) OVER (ORDER BY window_start)` was NULL, and was later refused. And a
-day was always UTC's. No options were timed: the choices below were made on correctness, and none is on a record's path.
+day was always UTC's. The options below were chosen on correctness, and were not timed against each other.
 
 ## Where the options go
 
@@ -41,6 +41,10 @@ A `HAVING` is judged by running the query over an empty window at the submit. Re
 A call runs over its remembered rows and then the window's own. `lag` and `ROWS` remember a tail, `RANGE` a span of time, and a running total one row
 whose argument is the total so far. A count becomes a sum of ones, and a mean a sum and a count. The state is saved under the number and epoch of a
 cut's last window, so the write that publishes the window also chooses the state, and a deposed coordinator's is never read.
+
+At first every remembered group went through the operator at each window. With 100,000 groups in one window and 500 of them in each of the next twenty, a running sum
+took 12.8 to 14.9 s in three runs. Leaving out the groups that a window lacks made that 1.1 to 1.3 s, with the same last answer; without the sum the job takes about 0.1 s.
+That was one node on a busy machine, with our own crates lightly optimised, and the two builds were not run in turn. The rest is mostly the first window, and reading and writing all the state at each.
 
 The state advances even if a later operator fails the window. Otherwise one zero under `n / lag(n)` would stay the previous value for ever, and fail
 every window after it. A stored query has no flag for any of this in its plan, and keeps seeing one window at a time.

@@ -36,6 +36,9 @@ A node can reach what its users cannot, and its Kafka login can write to streams
 store and not an option of the nodes, so that withdrawing an entry needs no restart: it is read before every delivery. URLs are compared after parsing. Below a
 prefix only unreserved characters pass, because servers differ on `%2f`, `..;` and double encoding, and listing the bad ones would never be complete.
 
+A first version wrote a window's JSON whole, outside any account, so a large window could have taken down each node that ran its sink in turn. It is now written a slice at a time, within the budget.
+In one trial on one broker, three windows of 200,000 rows each arrived whole, and 8,003 empty windows were published and committed in 8 s, each once.
+
 ## Not done
 
 A node that stays a member but cannot reach a destination keeps its sinks. Nothing signs a webhook's body.

@@ -31,3 +31,9 @@ has changed. The gap: a job whose client has gone is not started again.
 
 Nodes know builds apart only by their fingerprint. So the tests copy the binary and change that, which takes the same paths and compiles nothing. What a copy cannot
 show is that no message crosses between builds whose messages really differ. `OTHER_FIRSTLIGHT` runs the same tests, and the audit's `change_builds`, against any second binary.
+
+That was done between two builds that were compiled from different commits, twelve source files apart, though with the same messages. The four tests passed. So did a trial on Ray with two machines.
+The audit of streams on Kafka ran for 170 s with ten faults, of which two were a change of all four nodes' build, there and back. It broke no promise, in 126,396 records and 2,230 windows. Its
+topic had each of 208 windows once, and its webhook each at least once. The author of the change wrote those checks.
+
+A commit that changes a stored record without raising the format cannot be rolled to, and nothing detects that. Releases always raise it.
