@@ -27,6 +27,11 @@ def test_nested_queries_agree_with_duckdb_from_any_node(seed, cluster_on, tmp_pa
     assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, nested=True)))
 
 
+@pytest.mark.parametrize("seed", [0, 2])
+def test_queries_that_skip_blocks_agree_with_duckdb(seed, cluster_on, tmp_path):
+    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, skips=True)))
+
+
 @pytest.mark.parametrize("memory", [column_cache.ROOMY, column_cache.CRAMPED], ids=["roomy", "cramped"])
 # With an even seed, the largest table is in Parquet.
 @pytest.mark.parametrize(("seed", "nested"), [(8, False), (10, False), (12, True)])

@@ -79,6 +79,7 @@ impl Registry {
             freshness: Default::default(),
             statement: None,
             change: None,
+            constants: Vec::new(),
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

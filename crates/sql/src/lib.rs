@@ -81,6 +81,7 @@ pub use self::language::{
 };
 use self::language::{Query, Syntax};
 use self::operators::ScanPath;
+use self::planning::constants::Constants;
 use self::planning::sizing;
 pub use self::receipt::plan_receipt;
 pub use self::statement::{CatalogStatement, InnerQuery};
@@ -149,11 +150,19 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
     planned.map_err(|error| error.pointing_into(&request.sql))
 }
 
-/// Chooses among the three kinds of plan: continuous, multi-stage and single-stage.
+/// Plans a continuous query as it is, and any other with the values that can be read for it now.
 fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<Plan> {
     if let Some(call) = &query.window_call {
         return continuous::plan(request, query, tables, call);
     }
+    let (query, constants) = Constants::find(query)?;
+    let mut plan = batch_plan_of(request, &query, tables)?;
+    constants.store_in(&mut plan, tables);
+    Ok(plan)
+}
+
+/// Chooses between a multi-stage plan and a single-stage one.
+fn batch_plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<Plan> {
     if let Some(united) = staged::with_united_aggregates(query, &request.options)? {
         return staged::plan(request, &united, tables);
     }
@@ -174,6 +183,7 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 /// The form of a query that [`plan_of`] made `plan` for. Lists of values that are too long need stages, so a plan that has
 /// such lists and no stages can only be of the form that groups by the sample's key first.
 fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
+    let query = Constants::restore(query, plan)?;
     if let Some(united) = staged::with_united_aggregates(&query, &plan.options)? {
         return Ok(united);
     }

@@ -19,6 +19,9 @@ def main() -> int:
     parser.add_argument("--queries", type=int, default=200, help="how many queries for each")
     parser.add_argument("--nested", action="store_true", help="try the planner, with subqueries and reused names")
     parser.add_argument("--unions", action="store_true", help="try the planner, with unions of unlike branches")
+    parser.add_argument(
+        "--skips", action="store_true", help="try the skipping of blocks, by times, subqueries and joins"
+    )
     parser.add_argument("--cached", action="store_true", help="give the nodes enough memory for a cache of columns")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)
@@ -32,7 +35,8 @@ def main() -> int:
     ):
         for seed in range(arguments.first, arguments.first + arguments.seeds):
             folder = Path(arguments.keep or scratch, str(seed))
-            for outcome in run_seed(cluster, folder, seed, arguments.queries, arguments.nested, arguments.unions):
+            kinds = arguments.nested, arguments.unions, arguments.skips
+            for outcome in run_seed(cluster, folder, seed, arguments.queries, *kinds):
                 verdicts[outcome.verdict] += 1
                 if outcome.verdict in arguments.show:
                     print(f"seed {seed}, {outcome}", flush=True)

@@ -8,6 +8,7 @@ import re
 from random import Random
 
 from sql.fuzz.nesting import NESTING
+from sql.fuzz.skipping import SKIPPING
 from sql.fuzz.unions import UNIONS
 
 DEEPEST = 3
@@ -216,7 +217,7 @@ QUERIES = {
 
 
 def _rules() -> dict[str, list[str]]:
-    texts = WORDS | AGGREGATES | QUERIES | NESTING | UNIONS | EXPRESSIONS
+    texts = WORDS | AGGREGATES | QUERIES | NESTING | UNIONS | SKIPPING | EXPRESSIONS
     rules = {name: forms(text) for name, text in texts.items()}
     for name, (columns, constants) in LEAVES.items():
         rules[f"{name} column"], rules[f"{name} constant"] = forms(columns), forms(constants)

@@ -56,9 +56,18 @@ class ValueOracle(Oracle):
 
 
 def run_seed(
-    cluster: Cluster, folder: Path, seed: int, queries: int, nested: bool = False, unions: bool = False
+    cluster: Cluster,
+    folder: Path,
+    seed: int,
+    queries: int,
+    nested: bool = False,
+    unions: bool = False,
+    skips: bool = False,
 ) -> Iterator[Outcome]:
-    """`nested` and `unions` pick queries that test the planner. Each is sent to two nodes, which plan it afresh."""
+    """`nested` and `unions` pick queries that test the planner. Each is sent to two nodes, which plan it afresh.
+
+    `skips` picks queries that skip blocks.
+    """
     tables = write_tables(folder, seed)
     # Tables this small need a dense sample for it to matter. One seed in four leaves them with none.
     cluster.add_sampled_tables(tables, SHARES[seed % len(SHARES)], seed)
@@ -73,7 +82,9 @@ def run_seed(
             verdicts = [_judge(node.api, oracle, sql, options) for node in rng.sample(cluster.nodes, 2)]
             yield Outcome(sql=sql, options=options, **max(verdicts, key=lambda it: VERDICTS.index(it["verdict"])))
             continue
-        if rng.random() < 0.3:
+        if skips:
+            sql = expand(rng, "skipping")
+        elif rng.random() < 0.3:
             sql, options = expand(rng, "estimated"), options | {"receipt": True, "every": "10ms"}
         else:
             sql, options = expand(rng), options | {"blocking": rng.random() < 0.2}

@@ -197,6 +197,7 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         freshness: Default::default(),
         statement: None,
         change: None,
+        constants: Vec::new(),
         observed_ranks,
     }
 }

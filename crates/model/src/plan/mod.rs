@@ -70,6 +70,9 @@ pub struct Plan {
     /// What the job does to the catalog when it finishes.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub change: Option<Box<CatalogChange>>,
+    /// Values that a query's planner read from its tables, as Arrow, each with the number of its place in the query.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub constants: Vec<(u32, Vec<u8>)>,
 }
 
 impl Plan {

@@ -97,6 +97,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: 
         freshness: Default::default(),
         statement: None,
         change: None,
+        constants: Vec::new(),
         continuous: None,
     }
 }

@@ -13,7 +13,7 @@ use crate::analysis::derived::{DerivedColumns, is_scaled_roll_up};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::scaling::Scaling;
-use crate::analysis::split::PlanSplit;
+use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::continuous;
 use crate::error::Result;
 use crate::execution::caveats::Caveats;
@@ -40,8 +40,11 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let (path, scan) = (&split.path, &plan.scan);
     let unit = if path.is_weighed_in_rows() { "rows" } else { "bytes" };
     lines.push(format!("Sampled: {} ({} {unit})", blocks_read(path, scan), plan.weight));
-    if !broadcast.is_empty() {
-        lines.push(format!("Read whole by every node: {}", broadcast.join(", ")));
+    let whole = broadcast_paths(&query.plan, Some(path))?;
+    let (broadcast, looked_up): (Vec<&str>, Vec<&str>) =
+        broadcast.iter().partition(|&&name| plan.constants.is_empty() || whole.iter().any(|path| path.name == name));
+    for (how, tables) in [("whole by every node", broadcast), ("by the planner, for a subquery's value", looked_up)] {
+        lines.extend((!tables.is_empty()).then(|| format!("Read {how}: {}", tables.join(", "))));
     }
 
     let read: Vec<&str> = path.schema.fields().iter().map(|field| field.name().as_str()).collect();

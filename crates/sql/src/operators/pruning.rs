@@ -4,21 +4,21 @@
 //!
 //! Invariant: a block is pruned only if its statistics prove that none of its rows can reach the answer.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::pruning::PruningStatistics;
-use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, ScalarValue};
-use datafusion::logical_expr::Expr;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
 use firstlight_model::{BlockId, BlockSet, Memo};
 use firstlight_storage::tables::ColumnStatistics;
 
-use super::{Expression, ScanPath};
+use super::{Expression, Monotone, ScanPath};
 use crate::semantics::unguarded;
 
 /// The most zones whose blocks the planner tests one by one. Each takes about a tenth of a millisecond.
@@ -28,19 +28,23 @@ const OPENED_ZONES_MAX: usize = 32;
 pub(crate) struct Pruner {
     path: ScanPath,
     predicates: Vec<PruningPredicate>,
+    /// The functions of time that the predicates take for further columns, with their names there.
+    functions: Vec<(String, Monotone)>,
     /// The needed blocks of each zone, or of the whole table if each block is a zone.
     needed: Memo<Vec<Memo<BlockSet>>>,
 }
 
 impl Pruner {
     pub(crate) fn new(path: &ScanPath) -> Pruner {
+        let mut functions = Vec::new();
         // A condition that cannot be evaluated on statistics prunes nothing.
         let compile = |condition: Expr| {
-            let builder = PruningPredicateBuilder::new().with_file_schema(path.schema.inner().clone());
-            builder.try_build(Expression::physical(&unguarded(condition).ok()?, &path.schema).ok()?).ok()
+            let (condition, schema) = over_functions(unguarded(condition).ok()?, &path.schema, &mut functions).ok()?;
+            let builder = PruningPredicateBuilder::new().with_file_schema(schema.inner().clone());
+            builder.try_build(Expression::physical(&Some(condition).filter(keeps_order)?, &schema).ok()?).ok()
         };
-        let predicates = path.conditions().into_iter().filter(keeps_order).filter_map(compile).collect();
-        Pruner { path: path.clone(), predicates, needed: Memo::default() }
+        let predicates = path.conditions().into_iter().filter_map(compile).collect();
+        Pruner { path: path.clone(), predicates, functions, needed: Memo::default() }
     }
 
     /// The blocks that are left after testing every zone, and the blocks of a few: all that are left, or else those at
@@ -87,6 +91,8 @@ impl Pruner {
         let first = blocks.as_ref().map_or(0, |blocks| blocks.start);
         let entries = Entries {
             path: &self.path,
+            functions: &self.functions,
+            of_functions: vec![Memo::default(); self.functions.len()],
             blocks,
             columns: vec![Memo::default(); self.path.table.schema().fields().len()],
         };
@@ -102,14 +108,47 @@ struct Entries<'a> {
     blocks: Option<Range<BlockId>>,
     /// What has been decoded for `blocks`.
     columns: Vec<Memo<Box<ColumnStatistics>>>,
+    functions: &'a [(String, Monotone)],
+    /// What has been computed for each of those.
+    of_functions: Vec<Memo<Option<ColumnStatistics>>>,
 }
 
 impl Entries<'_> {
     fn statistics(&self, column: &Column) -> Option<&ColumnStatistics> {
+        if let Some(((_, function), derived)) =
+            self.functions.iter().zip(&self.of_functions).find(|((name, _), _)| *name == column.name)
+        {
+            return derived.get_or_make(|| function.statistics(self.statistics(&function.column)?)).as_ref();
+        }
         let (table, column) = (&self.path.table, self.path.table_column(column)?);
         let Some(blocks) = self.blocks.clone() else { return Some(table.zone_statistics(column)) };
         Some(&**self.columns[column].get_or_make(|| table.block_statistics(column, blocks).into()))
     }
+}
+
+/// Replaces each function of time in `condition` by a column, which it adds to `functions` and to the schema. DataFusion
+/// itself sees through a cast of a column.
+fn over_functions(
+    condition: Expr,
+    schema: &DFSchemaRef,
+    functions: &mut Vec<(String, Monotone)>,
+) -> Result<(Expr, DFSchemaRef)> {
+    let mut fields = Vec::new();
+    let replaced = condition.transform_down(|part| {
+        let bare = if let Expr::Cast(cast) = &part { &*cast.expr } else { &part };
+        let function = bare.try_as_col().is_none().then(|| Monotone::of(&part, schema)).flatten();
+        let Some(function) = function else { return Ok(Transformed::no(part)) };
+        // The query's own names are in lower case.
+        let name = format!("FUNCTION_{}", functions.len());
+        fields.push(Field::new(&name, part.get_type(schema)?, true));
+        functions.push((name.clone(), function));
+        Ok(Transformed::yes(Expr::Column(Column::new_unqualified(name))))
+    })?;
+    if fields.is_empty() {
+        return Ok((replaced.data, schema.clone()));
+    }
+    let added = DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?;
+    Ok((replaced.data, Arc::new(schema.join(&added)?)))
 }
 
 /// Whether each cast in `condition` keeps the order of values, so that a block's bounds still bound them after it.

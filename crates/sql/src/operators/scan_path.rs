@@ -75,6 +75,13 @@ impl ScanPath {
         conditions
     }
 
+    /// How an expression over the root's columns derives from the scan's.
+    pub(crate) fn origin_at_root(&self, expr: &Expr) -> Origin {
+        let mut lineage = Lineage::new(&self.schema);
+        self.operators.iter().for_each(|operator| lineage.pass(operator));
+        lineage.origin(expr)
+    }
+
     /// The blocks that survive pruning by [`ScanPath::conditions`]. Of a very large table, some others may be left too.
     pub(crate) fn needed_blocks(&self) -> BlockSet {
         Pruner::new(self).needed_blocks()
@@ -119,7 +126,7 @@ impl ScanPath {
     }
 
     /// The position in the table of one of the scan's columns.
-    pub(super) fn table_column(&self, column: &Column) -> Option<usize> {
+    pub(crate) fn table_column(&self, column: &Column) -> Option<usize> {
         Some(self.columns[self.schema.index_of_column_by_name(None, &column.name)?])
     }
 }

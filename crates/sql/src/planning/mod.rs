@@ -1,8 +1,10 @@
 //! The single-stage planner: turns a query into the stored [`Plan`](firstlight_model::Plan), once, at submission.
 //!
 //! [`sizing`] chooses the blocks and the numbers of maps and reducers. It measures a [`sample`] of the data by running
-//! the query's own mapper, which is why this module builds on [`execution`](crate::execution).
+//! the query's own mapper, which is why this module builds on [`execution`](crate::execution). Before that,
+//! [`constants`] reads the few values by which more blocks can be skipped.
 
+pub(crate) mod constants;
 pub(crate) mod depth;
 mod forecast;
 mod kept_sample;

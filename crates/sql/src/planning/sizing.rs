@@ -204,6 +204,7 @@ pub(crate) fn base_plan(
         freshness: Default::default(),
         statement: None,
         change: None,
+        constants: Vec::new(),
     }
 }
 

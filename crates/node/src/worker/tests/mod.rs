@@ -111,6 +111,7 @@ fn plan() -> Plan {
         freshness: Default::default(),
         statement: None,
         change: None,
+        constants: Vec::new(),
     }
 }
 
