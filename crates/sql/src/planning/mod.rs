@@ -6,7 +6,7 @@
 
 pub(crate) mod constants;
 pub(crate) mod depth;
-mod forecast;
+pub(crate) mod forecast;
 mod kept_sample;
 pub(crate) mod sample;
 pub(crate) mod sizing;
