@@ -18,7 +18,8 @@ DAY_ROWS = 2048
 SOURCES = {
     "scans": f"""SELECT i AS id, TIMESTAMP '2026-12-01' + to_seconds(i * 86400 // {DAY_ROWS}) AS seen, i % 7 AS depot,
         (i // {DAY_ROWS})::INTEGER AS day_number FROM range({60 * DAY_ROWS}) t(i)""",
-    "days": "SELECT i::INTEGER AS day_number, DATE '2026-12-01' + i::INTEGER AS day, i // 7 AS week FROM range(400) t(i)",
+    "days": """SELECT i::INTEGER AS day_number, DATE '2026-12-01' + i::INTEGER AS day, i // 7 AS week
+        FROM range(400) t(i)""",
 }
 LAST_WEEK = "seen >= (SELECT max(seen) FROM scans) - INTERVAL 7 DAY"
 

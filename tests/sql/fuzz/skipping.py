@@ -1,6 +1,6 @@
 """The grammar's forms for what skips blocks: functions of time, subqueries' values, and joins to filtered tables.
 
-The columns that they test are clustered, and their constants lie at the edges of years, months and changes of the clock.
+They test clustered columns, with constants at the edges of years, months and changes of the clock.
 """
 
 SKIPPING = {
@@ -10,10 +10,11 @@ SKIPPING = {
     "truncation": "'hour'; 'day'; 'week'; 'month'; 'quarter'; 'year'",
     "place": "'Europe/Berlin'; 'Pacific/Kiritimati'; 'Pacific/Pago_Pago'",
     "day": "2* @dt; 2* (<when>)::DATE; @dt + 2; @dt - 1",
-    "edge": """1969-12-29; 1969-12-31; 1970-01-01; 1970-01-03; 2024-02-26; 2024-02-29; 2024-03-01; 2024-03-30; 2026-03-29;
-        2026-04-01; 2026-12-28; 2026-12-31; 2027-01-01; 2027-01-31""",
+    "edge": """1969-12-29; 1969-12-31; 1970-01-01; 1970-01-03; 2024-02-26; 2024-02-29; 2024-03-01; 2024-03-30;
+        2026-03-29; 2026-04-01; 2026-12-28; 2026-12-31; 2027-01-01; 2027-01-31""",
     "of time": """3* <when> <compare> TIMESTAMP '<edge>'; 2* <day> <compare> DATE '<edge>';
-        <day> IN (DATE '<edge>', DATE '<edge>'); <when> <not> BETWEEN TIMESTAMP '<edge>' AND TIMESTAMP '<edge> 12:00:00';
+        <day> IN (DATE '<edge>', DATE '<edge>');
+        <when> <not> BETWEEN TIMESTAMP '<edge>' AND TIMESTAMP '<edge> 12:00:00';
         year(<when>) <compare> <year>; 3* <cycle>(<when>) <compare> <turn>; <cycle>(@dt) <compare> <turn>;
         strftime(<when>, '%Y-%m-%d') <compare> '<edge>'; strftime(<day>, '%Y-%m') <compare> '2024-02';
         strftime(@ts, '%d-%m') <compare> '29-02'; epoch(<when>) <order> 1709164800;
@@ -24,10 +25,12 @@ SKIPPING = {
     "turn": "0; 1; 2; 3; 6; 12; 23; 29; 31; 53",
     "end": "min; max",
     "searched": """3* t; 2* u; v; (SELECT * FROM t UNION ALL SELECT * FROM u);
-        (SELECT id, k, m, p, d, g, dt, ts, tz FROM t UNION ALL SELECT 900, 1, 99, 'z', 9, 9, DATE '2030-01-01', NULL, NULL)""",
+        (SELECT id, k, m, p, d, g, dt, ts, tz FROM t UNION ALL
+            SELECT 900, 1, 99, 'z', 9, 9, DATE '2030-01-01', NULL, NULL)""",
     "narrowing": """3* true; b.k = 2; b.id % 50 = 7; b.id < 0; b.m <order> <digit>; b.p > 'c'; <of time:b>;
         b.ts < (SELECT max(ts) FROM t)""",
-    "of a value": """3* a.ts <compare> (SELECT <end>(b.ts) FROM <searched> b WHERE <narrowing>) - INTERVAL '<digit> days';
+    "of a value": """3* a.ts <compare> (SELECT <end>(b.ts) FROM <searched> b WHERE <narrowing>)
+            - INTERVAL '<digit> days';
         2* <day> <compare> (SELECT <end>(<day:b>) FROM <searched> b WHERE <narrowing>);
         a.<clustered> <compare> (SELECT <end>(b.m) + 1 FROM <searched> b WHERE <narrowing>);
         a.p <compare> (SELECT <end>(b.p) FROM <searched> b WHERE <narrowing>);

@@ -197,7 +197,7 @@ fn of_call<'a>(call: &'a ScalarFunction, returns: &DataType, schema: &DFSchema) 
             };
             (time, trend)
         }
-        ("floor" | "ceil", [number]) => (number, Trend::Rising),
+        ("floor" | "ceil" | "round_to_even", [number]) => (number, Trend::Rising),
         (name, [value]) if name.starts_with("cast_to_") && is_ordered(returns) => (value, Trend::Rising),
         (name, [time]) if name.starts_with("at_time_zone_") => match (type_of(time), returns) {
             (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) if from == *to => (time, Trend::Shifted),
