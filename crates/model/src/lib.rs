@@ -22,6 +22,7 @@ pub mod progress;
 mod sampling;
 pub mod saved;
 mod scan;
+pub mod sink;
 mod stage_graph;
 pub mod stored;
 pub mod stream;
