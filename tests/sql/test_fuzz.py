@@ -27,6 +27,11 @@ def test_nested_queries_agree_with_duckdb_from_any_node(seed, cluster_on, tmp_pa
     assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, nested=True)))
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_rewritten_forms_agree_with_duckdb_in_each_time_zone(seed, cluster_on, tmp_path):
+    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, rewritten=True)))
+
+
 @pytest.mark.parametrize("seed", [0, 2])
 def test_queries_that_skip_blocks_agree_with_duckdb(seed, cluster_on, tmp_path):
     assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, skips=True)))

@@ -6,7 +6,7 @@ They test clustered columns, with constants at the edges of years, months and ch
 SKIPPING = {
     "when": """3* @ts; @dt::TIMESTAMP; @ts + INTERVAL '36 hours'; @ts - INTERVAL '2 days'; @ts + INTERVAL '1 month';
         date_trunc(<truncation>, @ts); time_bucket(INTERVAL '5 hours', @ts); time_bucket(INTERVAL '3 days', @ts);
-        (@tz AT TIME ZONE <place>); (@tz AT TIME ZONE 'UTC')""",
+        (@tz AT TIME ZONE <place>); @tz::TIMESTAMP; date_trunc('day', @tz)::TIMESTAMP""",
     "truncation": "'hour'; 'day'; 'week'; 'month'; 'quarter'; 'year'",
     "place": "'Europe/Berlin'; 'Pacific/Kiritimati'; 'Pacific/Pago_Pago'",
     "day": "2* @dt; 2* (<when>)::DATE; @dt + 2; @dt - 1",

@@ -23,6 +23,15 @@ pub struct PlannerFlags {
     /// Whether a continuous query's `OVER (ORDER BY window_start)` sees earlier windows. Otherwise it sees only its own.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub reaches_across_windows: bool,
+    /// Whether the lists of an id have left so few blocks that the scan does without the table's sample.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub is_lookup: bool,
+    /// Whether reducers run the query's self-joins and windows key by key, on rows that one scan gives them.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub is_within_keys: bool,
+    /// Whether the aggregates that the query joins are merged into one.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub merges_aggregates: bool,
 }
 
 /// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers

@@ -47,11 +47,14 @@ pub(crate) struct Constants {
 
 impl Constants {
     /// Reads the values that are quick to find, and returns them with the query that has them.
-    pub(crate) fn find(query: &Query) -> Result<(Query, Constants)> {
+    pub(crate) fn find(query: Query) -> Result<(Query, Constants)> {
+        if query.window_call.is_some() {
+            return Ok((query, Constants::default()));
+        }
         let mut walk = Walk { constants: Constants::default(), places: 0, may_read: true };
         Ok(match within_time_limit(|| walk.rewrite(query.plan.clone()))? {
-            Some(plan) if !walk.constants.values.is_empty() => (Query { plan, ..query.clone() }, walk.constants),
-            _ => (query.clone(), Constants::default()),
+            Some(plan) if !walk.constants.values.is_empty() => (Query { plan, ..query }, walk.constants),
+            _ => (query, Constants::default()),
         })
     }
 
@@ -69,7 +72,8 @@ impl Constants {
         plan.branches.iter_mut().for_each(|branch| branch.also_whole |= self.tables.contains(&branch.table));
         for name in self.tables {
             if !plan.whole.iter().any(|pin| pin.name == name) {
-                plan.whole.push(tables[&name].pin(&name));
+                let sampled = plan.sampled.clone().filter(|pin| pin.name == name);
+                plan.whole.push(sampled.unwrap_or_else(|| tables[&name].pin(&name)));
             }
         }
         plan.constants = self.values;
