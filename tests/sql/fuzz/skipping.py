@@ -41,13 +41,13 @@ SKIPPING = {
     "clustered": "m; id; d",
     "skips": "3* <of time>; 3* <of a value>; (<skips> <connective> <skips>); NOT (<skips>)",
     "matched": "a.m = b.m; a.id = b.id; a.p = b.p; a.d = b.d; a.g = b.g; <day> = b.dt; a.m = b.k AND a.dt = b.dt",
-    "picked": "(SELECT * FROM u b WHERE <narrowing>); (SELECT * FROM u WHERE id < <digit>); v",
+    "dimension": "(SELECT * FROM u b WHERE <narrowing>); (SELECT * FROM u WHERE id < <digit>); v",
     "skipping": """5* SELECT count(*) AS n, sum(a.id) AS ids FROM t a WHERE <skips>;
         2* SELECT a.k, count(*) AS n FROM (SELECT * FROM t UNION ALL SELECT * FROM u) a WHERE <skips> GROUP BY 1;
-        3* SELECT count(*) AS n, sum(a.id) AS ids, count(b.id) AS m FROM t a <join> <picked> b ON <matched>;
-        SELECT count(*) AS n, sum(a.id) AS ids FROM <picked> b <join> <searched> a ON a.m = b.m;
-        SELECT count(*) AS n FROM t a WHERE <not> EXISTS (SELECT 1 FROM <picked> b WHERE <matched>);
-        SELECT count(*) AS n FROM <searched> a WHERE a.dt <not> IN (SELECT b.dt FROM <picked> b);
+        3* SELECT count(*) AS n, sum(a.id) AS ids, count(b.id) AS m FROM t a <join> <dimension> b ON <matched>;
+        SELECT count(*) AS n, sum(a.id) AS ids FROM <dimension> b <join> <searched> a ON a.m = b.m;
+        SELECT count(*) AS n FROM t a WHERE <not> EXISTS (SELECT 1 FROM <dimension> b WHERE <matched>);
+        SELECT count(*) AS n FROM <searched> a WHERE a.dt <not> IN (SELECT b.dt FROM <dimension> b);
         2* WITH c AS (SELECT min(b.ts) AS lo, max(b.ts) AS hi FROM <searched> b WHERE <narrowing>)
             SELECT a.k, c.hi, count(*) AS n FROM t a, c WHERE a.ts <order> c.hi - INTERVAL '3 days' GROUP BY 1, 2;
         SELECT a.id, c.m FROM (SELECT <end>(b.m) AS m FROM <searched> b WHERE <narrowing>) c <join> t a ON a.m = c.m;

@@ -73,7 +73,7 @@ def run_seed(
     # Tables this small need a dense sample for it to matter. One seed in four leaves them with none.
     cluster.add_sampled_tables(tables, SHARES[seed % len(SHARES)], seed)
     oracle, zone = ValueOracle(tables), ZONES[seed % len(ZONES)]
-    if rewritten:
+    if rewritten or skips:
         oracle.db.execute(f"SET TimeZone = '{zone}'")
     for number in range(queries):
         rng = Random(f"query {seed} {number}")
