@@ -13,6 +13,8 @@ that becomes the input. A total counts as large only with over 1/32 of the subqu
 `SELECT count(*) / (SELECT count(*) FROM b) FROM a` with 5 million rows in `a` had an estimate in 0.5 s if `b` had 155 million, and none in 22 s if it
 had 200 million. Writing both totals as subqueries avoids that.
 
+A minimum or a maximum that the statistics lead to is [read by the planner](../261-skipping-through-subqueries.md), and is not affected.
+
 **Cause.** Only a table on the query's main path can be sampled. A subquery's value is a constant to the rest of the plan.
 
 **Tried.** Weighed by reading, and not built. The plan is a cross join, but that loses the order of the rows of the `FROM`, and rows

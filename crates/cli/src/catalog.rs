@@ -12,7 +12,7 @@ use firstlight_model::api::{
     Continuation, FollowOptions, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary, TableDefinition,
     TableSummary,
 };
-use firstlight_model::saved::{UPLOAD_BYTES_MAX, UPLOAD_TOO_LARGE, Upload};
+use firstlight_model::upload::{UPLOAD_BYTES_MAX, UPLOAD_TOO_LARGE, Upload};
 
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table, counted, grouped};

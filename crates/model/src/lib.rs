@@ -27,6 +27,7 @@ mod stage_graph;
 pub mod stored;
 pub mod stream;
 mod text_options;
+pub mod upload;
 pub mod vital;
 mod wall_clock;
 mod windows;

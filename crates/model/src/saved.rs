@@ -9,15 +9,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::api::{Column, CsvOptions, TextOptions};
-
-/// The largest file that may be uploaded as a table.
-pub const UPLOAD_BYTES_MAX: usize = 32 << 20;
-
-/// Why a larger one is refused.
-pub const UPLOAD_TOO_LARGE: &str =
-    "an upload may have 32 MiB: make it Parquet, or have an administrator add the file with `firstlight table add`";
-
 /// Identifies a saved relation, whatever its name. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SavedId(pub u64);
@@ -50,8 +41,8 @@ pub struct View {
     pub sql: String,
     /// The tables and views that the query names. They are looked up again by every query that reads the view.
     pub reads: Vec<String>,
-    /// The columns that it had when it was made.
-    pub columns: Vec<Column>,
+    /// The names and types of the columns that it had when it was made.
+    pub columns: Vec<(String, String)>,
 }
 
 /// What to do if the name for a new relation is in use.
@@ -148,23 +139,4 @@ pub struct SavedSummary {
     pub owner: String,
     /// Its query, if it is a view.
     pub view: Option<String>,
-}
-
-/// The body of `PUT /v1/tables/NAME/file`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Upload {
-    /// The file's name, whose ending says what it is: `.csv`, `.tsv`, `.jsonl` or `.parquet`, for instance.
-    pub file_name: String,
-    /// The file, in base64.
-    pub content: String,
-    /// For text, `col TYPE, ...`. Without it, the columns are inferred.
-    #[serde(default)]
-    pub schema: Option<String>,
-    /// For CSV, what cannot be told from the file.
-    #[serde(default)]
-    pub csv: CsvOptions,
-    /// For CSV and JSON, how values and lines are written.
-    #[serde(default)]
-    pub text: TextOptions,
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use firstlight_model::Failure;
 use firstlight_model::api::{NewTable, SampleState, TableDefinition, TableSummary};
-use firstlight_model::saved::{Edit, Session, UPLOAD_BYTES_MAX, UPLOAD_TOO_LARGE, Upload};
+use firstlight_model::saved::{Edit, Session};
+use firstlight_model::upload::{UPLOAD_BYTES_MAX, UPLOAD_TOO_LARGE, Upload};
 use futures::future::try_join_all;
 
 use crate::cluster::catalog::{AddAttempt, Catalog, Editor, normalised_name};

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::planning_turns::PlanningTurns;
 use super::retry_briefly;
-use super::statements::{Translation, Translator, share_quota};
+use super::statements::{QueryPlanner, Translation, Translator, share_quota};
 use crate::cluster::catalog::{Catalog, LatestTables, Resolved, Succession};
 use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Statement;
@@ -78,17 +78,6 @@ impl Planner {
         self.explain_query(user, &session, sql.ok_or_else(not_a_query)?, options).await
     }
 
-    pub(super) async fn explain_query(
-        &self,
-        user: &str,
-        session: &Session,
-        sql: String,
-        options: Options,
-    ) -> Result<String, Failure> {
-        let request = self.request(user, sql, options)?;
-        Ok(self.with_tables(request, session, |request, latest| sql::explain(request, &latest.tables)).await?.0)
-    }
-
     /// The columns of a statement's answer. Nothing is run.
     pub(crate) async fn describe(
         &self,
@@ -98,24 +87,6 @@ impl Planner {
     ) -> Result<sql::Description, Failure> {
         let Translation { sql, .. } = self.translate(user, session, sql, &mut Options::default()).await?;
         self.describe_query(user, session, sql).await
-    }
-
-    /// The same for a batch query.
-    pub(super) async fn describe_query(
-        &self,
-        user: &str,
-        session: &Session,
-        sql: String,
-    ) -> Result<sql::Description, Failure> {
-        let request = self.request(user, sql, Options::default())?;
-        match self.with_tables(request, session, |request, latest| sql::describe(request, &latest.tables)).await? {
-            (description, None) => Ok(description),
-            (_, Some(_)) => Err(Failure::Permanent(
-                "Not supported here: a continuous query never ends. Start it with `firstlight sql --name NAME`, \
-                 and its windows can be read from the table of that name"
-                    .to_owned(),
-            )),
-        }
     }
 
     /// The SQL type that is inferred for each placeholder, such as `$1`, of a prepared statement.
@@ -204,17 +175,8 @@ impl Planner {
         if !CatalogStatement::may_be(&sql) {
             return Ok(Translation { sql, change: None });
         }
-        Box::pin(Translator { planner: self, user, session }.translate(sql, options)).await
-    }
-
-    /// The tables and views that a query names, and its `TUMBLE` or `HOP` call.
-    pub(super) async fn sources(&self, user: &str, sql: String) -> Result<(Vec<String>, Option<WindowCall>), Failure> {
-        let statement = Statement::new(user, &sql);
-        // Even parsing runs on the pool, and under quarantine: a hostile statement can be slow, or overflow the stack.
-        let turn = self.turns.turn(&self.pool, user, false).await;
-        let (priority, account) = (turn.priority(), statement.account(&self.pool, None));
-        let parsing = self.pool.run_task(priority, account, move || turn.run(|| sql::sources(&sql)));
-        statement.unless_quarantined(&self.records, parsing).await
+        let Planner { catalog, records, pool, .. } = self;
+        Box::pin(Translator { planner: self, catalog, records, pool, user, session }.translate(sql, options)).await
     }
 
     /// Gives a continuous query its own copy of the rows that it joins to.
@@ -338,6 +300,40 @@ impl Planner {
             planned = without_sample, if may_wait => planned,
         };
         Ok((planned?, windows))
+    }
+}
+
+impl QueryPlanner for Planner {
+    async fn explain_query(
+        &self,
+        user: &str,
+        session: &Session,
+        sql: String,
+        options: Options,
+    ) -> Result<String, Failure> {
+        let request = self.request(user, sql, options)?;
+        Ok(self.with_tables(request, session, |request, latest| sql::explain(request, &latest.tables)).await?.0)
+    }
+
+    async fn describe_query(&self, user: &str, session: &Session, sql: String) -> Result<sql::Description, Failure> {
+        let request = self.request(user, sql, Options::default())?;
+        match self.with_tables(request, session, |request, latest| sql::describe(request, &latest.tables)).await? {
+            (description, None) => Ok(description),
+            (_, Some(_)) => Err(Failure::Permanent(
+                "Not supported here: a continuous query never ends. Start it with `firstlight sql --name NAME`, \
+                 and its windows can be read from the table of that name"
+                    .to_owned(),
+            )),
+        }
+    }
+
+    async fn sources(&self, user: &str, sql: String) -> Result<(Vec<String>, Option<WindowCall>), Failure> {
+        let statement = Statement::new(user, &sql);
+        // Even parsing runs on the pool, and under quarantine: a hostile statement can be slow, or overflow the stack.
+        let turn = self.turns.turn(&self.pool, user, false).await;
+        let (priority, account) = (turn.priority(), statement.account(&self.pool, None));
+        let parsing = self.pool.run_task(priority, account, move || turn.run(|| sql::sources(&sql)));
+        statement.unless_quarantined(&self.records, parsing).await
     }
 }
 

@@ -5,15 +5,17 @@
 //!
 //! The checks here only refuse a statement early. The ones that count are made again with the change itself.
 
+use std::sync::Arc;
+
 use firstlight_model::api::TableSummary;
 use firstlight_model::saved::{CatalogChange, Draft, Edit, IfTaken, RelationKind, SavedId, Session, View};
 use firstlight_model::{Failure, Options};
-use firstlight_sql::{self as sql, CatalogStatement, InnerQuery};
+use firstlight_sql::{self as sql, CatalogStatement, InnerQuery, WindowCall};
 
-use super::planning::Planner;
-use crate::cluster::catalog::{Directory, Editor, Saved, normalised_name, over_quota, refuse_temporary_reads};
+use crate::cluster::catalog::{Catalog, Directory, Editor, Saved, normalised_name, over_quota, refuse_temporary_reads};
+use crate::cluster::records::JobRecords;
 use crate::jobs::saving::Saver;
-use crate::scheduler::Priority;
+use crate::scheduler::{Pool, Priority};
 
 /// A view's query and columns are part of the plan of the job that makes it, and are cached by every node that lists it.
 const VIEW_BYTES_MAX: usize = 128 << 10;
@@ -30,17 +32,36 @@ pub(super) struct Translation {
     pub(super) change: Option<CatalogChange>,
 }
 
+/// What a statement asks about the query within it.
+pub(super) trait QueryPlanner {
+    /// The text of `EXPLAIN`.
+    async fn explain_query(
+        &self,
+        user: &str,
+        session: &Session,
+        sql: String,
+        options: Options,
+    ) -> Result<String, Failure>;
+    /// The columns of a batch query's answer.
+    async fn describe_query(&self, user: &str, session: &Session, sql: String) -> Result<sql::Description, Failure>;
+    /// The tables and views that a query names, and its `TUMBLE` or `HOP` call.
+    async fn sources(&self, user: &str, sql: String) -> Result<(Vec<String>, Option<WindowCall>), Failure>;
+}
+
 /// Translates the statements of one session.
-pub(super) struct Translator<'a> {
-    pub(super) planner: &'a Planner,
+pub(super) struct Translator<'a, P> {
+    pub(super) planner: &'a P,
+    pub(super) catalog: &'a Arc<Catalog>,
+    pub(super) records: &'a JobRecords,
+    pub(super) pool: &'a Pool,
     pub(super) user: &'a str,
     pub(super) session: &'a Session,
 }
 
-impl Translator<'_> {
+impl<P: QueryPlanner> Translator<'_, P> {
     /// `options` are those of the job, and are changed to suit the statement.
     pub(super) async fn translate(&self, text: String, options: &mut Options) -> Result<Translation, Failure> {
-        let statement = self.planner.pool.run(Priority::Quick, async move { CatalogStatement::parse(&text) }).await?;
+        let statement = self.pool.run(Priority::Quick, async move { CatalogStatement::parse(&text) }).await?;
         // A session's setting for estimates comes with all its statements.
         let explained = Options { until_error: options.until_error.take(), ..options.clone() };
         let (change, query) = match statement {
@@ -71,7 +92,7 @@ impl Translator<'_> {
         };
         let change = self.in_session(change)?;
         if let Some((id, Draft::Table { .. })) = &change.draft {
-            (options.output, options.blocking) = (Some(self.planner.catalog.saved_folder(*id)), true);
+            (options.output, options.blocking) = (Some(self.catalog.saved_folder(*id)), true);
             options.output_format = Options::default().output_format;
         }
         let sql = query.unwrap_or_else(|| format!("SELECT {} AS result", literal(Some(&change.report))));
@@ -81,7 +102,7 @@ impl Translator<'_> {
     /// The change, and for a table the query whose rows it gets.
     async fn create(&self, creation: Creation, query: InnerQuery) -> Result<(CatalogChange, Option<String>), Failure> {
         let Creation { kind, name, if_taken, is_temporary } = creation;
-        let (catalog, id) = (&self.planner.catalog, SavedId(rand::random()));
+        let (catalog, id) = (self.catalog, SavedId(rand::random()));
         let mut directory = self.directory().await?;
         let mut change = CatalogChange { report: format!("Created {kind} {name}"), ..CatalogChange::default() };
         let is_taken = match is_temporary {
@@ -121,13 +142,14 @@ impl Translator<'_> {
                 Some(query.sql),
             ));
         }
+        let columns = columns.into_iter().map(|column| (column.name, column.sql_type)).collect();
         let view = View { reads: self.planner.sources(self.user, query.sql.clone()).await?.0, sql: query.sql, columns };
         self.check_view(&name, &view, is_temporary).await?;
         Ok((CatalogChange { draft: Some((id, Draft::View(view))), ..change }, None))
     }
 
     async fn check_view(&self, name: &str, view: &View, is_temporary: bool) -> Result<(), Failure> {
-        let column_bytes = view.columns.iter().map(|column| column.name.len() + column.sql_type.len());
+        let column_bytes = view.columns.iter().map(|(name, sql_type)| name.len() + sql_type.len());
         if view.sql.len() + column_bytes.sum::<usize>() > VIEW_BYTES_MAX {
             return Err(refusal(
                 "The view is too large: its query and its columns' names may take 128 KiB. Split it up",
@@ -136,7 +158,7 @@ impl Translator<'_> {
         if !is_temporary {
             refuse_temporary_reads(name, view, self.session)?;
         }
-        let resolved = self.planner.catalog.resolve(&view.reads, self.user, self.session).await?;
+        let resolved = self.catalog.resolve(&view.reads, self.user, self.session).await?;
         if resolved.names.iter().chain(resolved.views.iter().map(|(read, _)| read)).any(|read| read == name) {
             return Err(refusal(format!("The view {name} would read itself; choose another name")));
         }
@@ -188,7 +210,7 @@ impl Translator<'_> {
     /// Fails if the name is that of an added table or a stream, which no statement may change.
     async fn is_saved(&self, directory: &Directory, name: &str) -> Result<bool, Failure> {
         let is_saved = directory.named.contains_key(name);
-        if !is_saved && self.planner.catalog.is_added_or_stream(name).await? {
+        if !is_saved && self.catalog.is_added_or_stream(name).await? {
             return Err(refusal(format!(
                 "Permission denied: {name} was not saved by a user. An administrator can drop it with `firstlight table \
                  drop` or `firstlight stream drop`"
@@ -214,7 +236,7 @@ impl Translator<'_> {
     }
 
     async fn show_tables(&self, only_views: bool) -> Result<Translation, Failure> {
-        let (mut tables, temporary) = self.planner.catalog.list_for(self.user, self.session).await?;
+        let (mut tables, temporary) = self.catalog.list_for(self.user, self.session).await?;
         tables.extend(temporary);
         tables.sort_by(|one, other| one.name.cmp(&other.name));
         let row = |TableSummary { name, saved, .. }| {
@@ -230,7 +252,7 @@ impl Translator<'_> {
         let saved = directory.temporary(self.session, name).map_err(refusal)?.or(directory.named.get(name));
         let saved = saved.filter(|saved| saved.kind == RelationKind::View);
         let id = saved.ok_or_else(|| refusal(format!("There is no view named {name}; SHOW VIEWS lists them")))?.id;
-        Ok(listing(["sql"], [[Some(format!("CREATE VIEW {name} AS {}", self.planner.catalog.view(id).await?.sql))]]))
+        Ok(listing(["sql"], [[Some(format!("CREATE VIEW {name} AS {}", self.catalog.view(id).await?.sql))]]))
     }
 
     async fn check(
@@ -239,7 +261,7 @@ impl Translator<'_> {
         draft: Option<Saved>,
         change: &CatalogChange,
     ) -> Result<(), Failure> {
-        let saver = Saver { catalog: &self.planner.catalog, records: &self.planner.records };
+        let saver = Saver { catalog: self.catalog, records: self.records };
         saver.try_change(directory, self.editor(), draft, &change.edits).await?.map_err(refusal)
     }
 
@@ -248,7 +270,7 @@ impl Translator<'_> {
     }
 
     async fn directory(&self) -> Result<Directory, Failure> {
-        self.planner.catalog.directory_seen_by(self.user, self.session).await
+        self.catalog.directory_seen_by(self.user, self.session).await
     }
 
     fn editor(&self) -> Editor<'_> {

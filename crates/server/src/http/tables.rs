@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use firstlight_model::access::Role;
 use firstlight_model::api::{NewTable, TableSummary};
-use firstlight_model::saved::{UPLOAD_BYTES_MAX, Upload};
+use firstlight_model::upload::{UPLOAD_BYTES_MAX, Upload};
 use firstlight_node::api::{AddAttempt, CatalogApi};
 
 use super::guard::unauthorized;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::api::{FollowOptions, NewTable, TableDefinition, TableSummary};
+use firstlight_model::api::{Column, FollowOptions, NewTable, TableDefinition, TableSummary};
 use firstlight_model::saved::{RelationKind, SavedId, SavedSummary, Session, View};
 use firstlight_model::stored::{decode, encode};
 use firstlight_model::{Failure, TableVersion};
@@ -160,6 +160,7 @@ impl Catalog {
             view => Some(view?),
         };
         let (sql, columns) = view.map(|view| (view.sql.clone(), view.columns.clone())).unwrap_or_default();
+        let columns = columns.into_iter().map(|(name, sql_type)| Column { name, sql_type }).collect();
         let saved = Some(SavedSummary { owner, view: Some(sql) });
         Ok(Some(TableSummary { name, format: "view".to_owned(), columns, saved, ..TableSummary::default() }))
     }

@@ -11,7 +11,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{JoinType, NullEquality, ScalarValue};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, Join, LogicalPlan, lit};
 
-use super::{Walk, rows_read_by, with_filter};
+use super::filters::{rows_read_by, with_filter};
 use crate::error::Result;
 use crate::operators::lineage::{Origin, columns_of};
 use crate::operators::{RowBatch, ScanPath, local};
@@ -27,8 +27,12 @@ const LISTED_KEYS_MAX: usize = 20;
 /// A filter is kept if it leaves at most this share of the rows to be read. It has a cost for each of those.
 const SHARE_LEFT_MAX: f64 = 0.9;
 
-/// The join, with a filter on each side whose unmatched rows it drops, where that prunes.
-pub(super) fn restrict(mut join: Join, walk: &mut Walk) -> Result<LogicalPlan> {
+/// The join, with a filter on each side whose unmatched rows it drops, where that prunes. `keys_at` gives the keys
+/// for the next place: stored ones, or else those that it is shown how to read from a side.
+pub(super) fn restrict(
+    mut join: Join,
+    mut keys_at: impl FnMut(&LogicalPlan, &dyn Fn() -> Result<Option<RowBatch>>) -> Result<Option<RowBatch>>,
+) -> Result<LogicalPlan> {
     let droppable: &[usize] = match join.join_type {
         _ if join.null_equality == NullEquality::NullEqualsNull || join.null_aware => &[],
         JoinType::Inner | JoinType::LeftSemi | JoinType::RightSemi => &[0, 1],
@@ -50,7 +54,7 @@ pub(super) fn restrict(mut join: Join, walk: &mut Walk) -> Result<LogicalPlan> {
                 let left = rows_read_by(&with_filter(LogicalPlan::clone(large), among(&key, &keys)?)?)?;
                 Ok((left as f64 <= SHARE_LEFT_MAX * rows_read_by(large)? as f64).then_some(keys))
             };
-            if let Some(keys) = walk.rows(small, read)? {
+            if let Some(keys) = keys_at(small, &read)? {
                 *large = Arc::new(with_filter(LogicalPlan::clone(large), among(&key, &keys)?)?);
             }
         }

@@ -11,26 +11,28 @@
 //! walk, and puts in just those values, so it needs no data to derive the same plan. The answer is the same with none of them.
 
 mod extremes;
+mod filters;
 mod join_keys;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, JoinType, NullEquality, ScalarValue};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{JoinType, NullEquality, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
 use firstlight_compute::ArrowRows;
 use firstlight_model::{Failure, Plan};
 
+use self::filters::{folded, rows_read_by, with_filter};
 use self::join_keys::may_prune_by;
 use super::sample::{MAX_BROADCAST_ROWS, within_time_limit};
 use crate::analysis::split::broadcast_paths;
 use crate::error::{Error, Result};
 use crate::language::{Query, Tables};
-use crate::operators::{Expression, RowBatch, is_comparison, local, with_inputs};
+use crate::operators::{RowBatch, local};
 
 /// A plan holds so many values at most, each of so many bytes.
 const VALUES_MAX: usize = 32;
@@ -94,7 +96,7 @@ impl Walk {
             match self.replace_subqueries(node)? {
                 LogicalPlan::Join(join) => match self.replace_total(&join)? {
                     Some(replaced) => Ok(replaced),
-                    None => join_keys::restrict(join, self),
+                    None => join_keys::restrict(join, |source, read| self.rows(source, read)),
                 },
                 other => Ok(other),
             }
@@ -196,58 +198,6 @@ impl Walk {
         let projection = Projection::try_new_with_schema(columns.collect(), Arc::new(rows), join.schema.clone())?;
         Ok(Some(LogicalPlan::Projection(projection)))
     }
-}
-
-/// The rows that evaluating `plan` reads.
-fn rows_read_by(plan: &LogicalPlan) -> Result<u64> {
-    Ok(broadcast_paths(plan, None)?.iter().map(|path| path.rows_in(&path.needed_blocks())).sum())
-}
-
-/// Filters `plan`. A comparison that cannot fail goes as near to the scans as it can, where it is tested on packed columns.
-fn with_filter(plan: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
-    let moved = |source: &dyn Fn(usize) -> Expr| {
-        let replaced = condition.clone().transform_up(|part| match &part {
-            Expr::Column(column) => Ok(Transformed::yes(source(plan.schema().index_of_column(column)?))),
-            _ => Ok(Transformed::no(part)),
-        });
-        replaced.map(|it| it.data)
-    };
-    let is_movable = is_comparison(&condition);
-    let mut inputs = Vec::new();
-    for input in plan.inputs().into_iter().filter(|_| is_movable) {
-        let below = match &plan {
-            LogicalPlan::Filter(filter) if matches!(input, LogicalPlan::TableScan(_)) => {
-                let both = filter.predicate.clone().and(condition);
-                return Ok(LogicalPlan::Filter(Filter::try_new(both, filter.input.clone())?));
-            }
-            LogicalPlan::Projection(projection) => moved(&|index| projection.expr[index].clone().unalias())?,
-            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-                moved(&|index| Expr::Column(input.schema().qualified_field(index).into()))?
-            }
-            _ => break,
-        };
-        inputs.push(with_filter(input.clone(), below)?);
-    }
-    if inputs.is_empty() {
-        return Ok(LogicalPlan::Filter(Filter::try_new(condition, Arc::new(plan))?));
-    }
-    with_inputs(plan, inputs)
-}
-
-/// Replaces the parts of a condition that read no column by their values, unless they fail.
-fn folded(condition: Expr) -> Expr {
-    let value_of = |part: &Expr| {
-        let value = Expression::compile(part, &DFSchema::empty()).ok()?.evaluate(&RowBatch::new(Vec::new(), 1)).ok()?;
-        ScalarValue::try_from_array(&value, 0).ok()
-    };
-    let fold = |part: Expr| {
-        let is_constant = !part.any_column_refs() && !matches!(part, Expr::Literal(..));
-        Ok(match is_constant.then(|| value_of(&part)).flatten() {
-            Some(value) => Transformed::new(Expr::Literal(value, None), true, TreeNodeRecursion::Jump),
-            None => Transformed::no(part),
-        })
-    };
-    condition.clone().transform_down(fold).map_or(condition, |folded| folded.data)
 }
 
 fn encode(rows: &RowBatch) -> Result<Vec<u8>> {
