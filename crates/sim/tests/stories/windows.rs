@@ -16,6 +16,7 @@ pub(super) fn live(seed: u64) -> Scenario {
         disorder_micros: 500_000,
         lasts: seconds(60),
         stride: 100,
+        added_maps: 0,
         publishes_in_parts: false,
     };
     Scenario { stream: Some(stream), maps: 8, chunks: 2400, map_time: seconds(1) / 100, ..Scenario::calm(seed) }
