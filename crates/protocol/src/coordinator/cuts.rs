@@ -48,6 +48,10 @@ const STAGED_ESTIMATE_GRACE: Duration = Duration::from_secs(1);
 /// dead node's chunks have been mapped elsewhere, and so have a straggler's, so the cause is a chunk that is slow anywhere.
 const HELD_BACK_MAX: Duration = Duration::from_secs(6);
 
+/// A wide opening waits this long for its levels to be whole, before it makes a refresh of part of them. Such an estimate is
+/// no better than the last, and the cut that would be better must wait until it is answered.
+const WIDE_LEVEL_WAIT: Duration = Duration::from_secs(3);
+
 /// Decides when to make the next cut, and makes it.
 pub(super) struct CutAdvancer {
     spec: Arc<JobSpec>,
@@ -190,7 +194,8 @@ impl CutAdvancer {
 
         let has_large_output = peers.reports().any(|(_, report)| report.has_large_output);
         let is_queued = state.phase == Phase::Queued;
-        let is_due = self.refresh.is_due(now) && (!is_queued || self.urging.is_due(now, state));
+        let is_level_awaited = is_wide_opening(state, peers, ramp_up) && now - self.last_answered < WIDE_LEVEL_WAIT;
+        let is_due = self.refresh.is_due(now) && !is_level_awaited && (!is_queued || self.urging.is_due(now, state));
         let has_too_little = offered == 0 || !lacking.is_empty();
         let wants_more = is_due && !reaches_end && !self.spec.blocking;
         if wants_more && has_too_little {
@@ -272,9 +277,8 @@ impl CutAdvancer {
         let cut = writer.state().commit.cut.clone();
         let has_lost = |task: &MapTask| task.todo.spans().iter().any(|span| span.start != cut.prefix(span.map));
         // A wide opening races nodes that are only briefly late. Leaving one would move its reducers and its cached blocks.
-        let is_wide_opening =
-            ramp_up.is_in_sample() && peers.is_wide() && matches!(writer.state().phase, Phase::Opening { .. });
-        if self.spec.continuous.is_some() || writer.state().horizon.is_some() && !is_wide_opening {
+        let is_forgiven = is_wide_opening(writer.state(), peers, ramp_up);
+        if self.spec.continuous.is_some() || writer.state().horizon.is_some() && !is_forgiven {
             // Otherwise the next target frontier's chunks, or the next level's, would go to the same straggler, and be late again.
             for task in writer.state().map_tasks.iter().filter(|task| task.is_speculated() && has_lost(task)) {
                 peers.exclude(now, task.node, Reason::SlowMapping);
@@ -327,6 +331,10 @@ impl CutAdvancer {
         let timeout = (now - self.started).min(self.spec.every) / 4;
         now >= *self.waiting.timeout_at.get_or_insert(now + timeout)
     }
+}
+
+fn is_wide_opening(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> bool {
+    matches!(state.phase, Phase::Opening { .. }) && ramp_up.is_in_sample() && peers.is_wide()
 }
 
 fn mapping_lacks_room(state: &JobState, peers: &Peers) -> bool {

@@ -117,14 +117,25 @@ fn a_chunk_that_is_slow_everywhere_does_not_stop_the_refreshes() {
     }
 }
 
-/// The usable estimate needs nearly every node, and three of them take half a second for a chunk.
+/// The usable estimate needs the whole sample, and so every node.
+fn wide(calm: Scenario) -> Scenario {
+    let sample_levels = vec![4, 4, 8, 16, 32, 64, 128, 256];
+    Scenario { nodes: 64, threads: 1, maps: 256, chunks: 3200, usable_percent: 12, sample_levels, ..sampled(calm) }
+}
+
+#[test]
+fn a_wide_opening_makes_no_refresh_of_levels_that_are_nearly_whole() {
+    for outcome in run_story_often(4, |calm| Scenario { map_time: Duration::from_millis(60), ..wide(calm) }) {
+        let opening = Vec::from_iter(outcome.cut_sizes.iter().take_while(|&&chunks| chunks <= 512));
+        assert!(opening.iter().all(|chunks| chunks.is_power_of_two()), "{opening:?}");
+        assert!(outcome.usable_at.unwrap() > outcome.refreshed_at[0] + seconds(1), "a refresh must have come due");
+    }
+}
+
+/// Three nodes take half a second for a chunk.
 #[test]
 fn a_wide_opening_races_its_late_nodes() {
-    let sample_levels = vec![4, 4, 8, 16, 32, 64, 128, 256];
-    let job = |calm| {
-        let wide = Scenario { nodes: 64, threads: 1, maps: 256, chunks: 3200, usable_percent: 12, ..sampled(calm) };
-        Scenario { sample_levels: sample_levels.clone(), map_time: Duration::from_millis(5), ..wide }
-    };
+    let job = |calm| Scenario { map_time: Duration::from_millis(5), ..wide(calm) };
     let faults = vec![at_the_start(Victim::Seats(40..43), Harm::Slow)];
     let calm = run_story_often(4, job);
     let late = run_story_often(4, |calm| Scenario { faults: faults.clone(), ..job(calm) });
