@@ -7,6 +7,8 @@ Three faults of [the run on 400 machines](200-the-new-policy-on-400-machines.md)
 Planning is hedged: if the planning sample is late, a second attempt goes without it. That was meant for a store that does not answer. But the timer
 ran whatever the planner waited for, and was only 50 ms on a node that had any request queued for the store, as a busy one mostly has. So
 a planner that was merely short of processor time got a rival, and the rival's plan had at most eight reducers.
+On [100 machines](210-what-a-wide-opening-waits-for.md) the rival ran for 3 plans of 1,033. The heavy groupings were planned from a block of the table, which is seldom cached,
+so for them the store is the likelier cause.
 
 | Option | Verdict |
 | --- | --- |
