@@ -79,7 +79,7 @@ function tableNotes(watch: Watch) {
   const ages = Object.entries(watch.started.value!.as_of ?? {})
     .filter(([, { current }]) => !current)
     .map(([name, { time }]) => `${name} is read as of ${time.slice(0, 19).replace("T", " ")} UTC.`);
-  const resubmitted = "A table's files changed under the job, so it was submitted again on the new version.";
+  const resubmitted = "A table's files or the nodes' build changed under the job, so it was submitted again.";
   return watch.replacedJobs.length > 0 ? [resubmitted, ...ages] : ages;
 }
 
