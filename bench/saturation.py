@@ -6,6 +6,7 @@ No arrival waits for an earlier job. A submit that gets 429 is counted, and not 
 import argparse
 import math
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -29,6 +30,7 @@ CALM_CLIENTS, CALM_S = 6, 20
 SETTLING_S = 10
 """This long after the last arrival, a few more questions show whether waits are back to normal."""
 PROBES = 10
+WORK = ("opening", "finishing", "refresh", "overdue")
 
 Mix = dict[str, list[Ask]]
 
@@ -92,6 +94,8 @@ def summarise(judge: Judge, mix: Mix, played: list[Played], seconds: float) -> d
         if kind == "exact" and it.ask.at_s + wait_s < seconds:
             exact_by_third[int(3 * (it.ask.at_s + wait_s) / seconds)] += 1
 
+    gaps_s = [longest_gap_s(it.recording) for it in accepted]
+
     def spread(kind: str) -> str:
         return "; ".join(f"{percentile(waits_s[kind] or [math.nan], share):.2f}" for share in (0.5, 0.9, 0.99))
 
@@ -103,8 +107,26 @@ def summarise(judge: Judge, mix: Mix, played: list[Played], seconds: float) -> d
         "lookups: the same": spread("lookup"),
         "exact answers: the same": spread("exact"),
         f"new questions, {SETTLING_S} s later: the same": spread("afterwards"),
-        "jobs with a refresh over 10 s": str(sum(longest_gap_s(it.recording) > 10 for it in accepted)),
+        "jobs with a refresh over 10 s; longest": f"{sum(gap_s > 10 for gap_s in gaps_s)}; {max(gaps_s):.1f}",
     }
+
+
+def compute_seconds(stage: Stage) -> Counter[str]:
+    """The time that the nodes' threads have given to each kind of work."""
+    seconds: Counter[str] = Counter()
+    for node in stage.cluster.nodes:
+        for name, value in node.api.metrics().items():
+            if name.startswith("firstlight_compute_seconds_total"):
+                seconds[name.split('"')[1]] += value
+    return seconds
+
+
+def shares_of_time(stage: Stage, seconds: float) -> str:
+    """Watches the nodes for so many seconds."""
+    before = compute_seconds(stage)
+    time.sleep(seconds)
+    spent = compute_seconds(stage) - before
+    return "; ".join(f"{100 * spent[kind] / (spent.total() or math.nan):.0f}" for kind in WORK)
 
 
 def parse_options() -> argparse.Namespace:
@@ -130,8 +152,12 @@ def main() -> None:
         capacity = options.capacity or measure_capacity(mix, users)
         print(f"The capacity is {capacity:.1f} jobs a second. A wait of inf had not ended with the run.", flush=True)
         for times in options.times:
-            played, _ = play(script(stage.random, mix, users, times * capacity, options.seconds))
-            columns.append(summarise(judge, mix, played, options.seconds))
+            analysts = script(stage.random, mix, users, times * capacity, options.seconds)
+            with ThreadPoolExecutor(1) as watcher:
+                shares = watcher.submit(shares_of_time, stage, options.seconds)
+                played, _ = play(analysts)
+            time_row = {f"% of the time: {'; '.join(WORK)}": shares.result()}
+            columns.append(summarise(judge, mix, played, options.seconds) | time_row)
     header = ["times the capacity", *(f"{times:g}" for times in options.times)]
     print_table(header, [[name, *(column[name] for column in columns)] for name in columns[0]])
     judge.conclude([])

@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use serde::Serialize;
 use tokio::task::JoinHandle;
@@ -134,6 +134,8 @@ enum AttemptError {
     Unreachable(String),
     /// The node was busy, or the connection broke. The request may have taken effect.
     Interrupted(String),
+    /// The node is overloaded, and asks not to be tried again for this long.
+    Overloaded(String, Duration),
     /// The request was rejected, as it would be at any other node.
     Refused(Error),
 }
@@ -231,6 +233,7 @@ impl NodePool {
         let (mut next_attempt, mut next_check) = (began, began);
         let (mut failures, mut interruptions) = (0, 0);
         let (mut first_failure, mut last_error) = (None, None);
+        let mut asked_pause = Duration::ZERO;
         loop {
             // Checked here rather than left to the timer, which would round the first attempt up to the next
             // millisecond.
@@ -257,11 +260,14 @@ impl NodePool {
                 Some(()) = checks.next() => continue,
                 () = sleep_until(next_attempt) => continue,
             };
-            let was_interrupted = matches!(outcome, Err(AttemptError::Interrupted(_)));
+            let was_interrupted = matches!(outcome, Err(AttemptError::Interrupted(_) | AttemptError::Overloaded(..)));
             match outcome {
                 Ok(reply) => return Ok((node, reply)),
                 Err(AttemptError::Refused(error)) => return Err(error),
                 Err(AttemptError::Unreachable(why) | AttemptError::Interrupted(why)) => last_error = Some(why),
+                Err(AttemptError::Overloaded(why, pause)) => {
+                    (last_error, asked_pause) = (Some(why), asked_pause.max(pause.min(timeouts.total)));
+                }
             }
             in_flight.retain(|other| *other != node);
             self.demote(&node);
@@ -277,7 +283,10 @@ impl NodePool {
             // Fail over immediately within a round of the nodes, and back off between rounds.
             let round_is_over = failures % (known - in_flight.len()) == 0
                 || (was_interrupted && interruptions % BUSY_NODES_BEFORE_PAUSE == 0);
-            next_attempt = Instant::now() + if round_is_over { jittered_delay() } else { Duration::ZERO };
+            next_attempt = Instant::now() + match round_is_over {
+                true => jittered_delay() + std::mem::take(&mut asked_pause),
+                false => Duration::ZERO,
+            };
         }
         let silent = in_flight.first().map(|node| format!("{} did not reply", name(node)));
         Err(Error::Unavailable(silent.or(last_error).unwrap_or_default()))
@@ -331,7 +340,7 @@ impl NodePool {
     ) -> Result<T, Error> {
         self.try_node(parse_url(url)?, request, &read).await.map_err(|miss| match miss {
             AttemptError::Refused(error) => error,
-            AttemptError::Unreachable(why) | AttemptError::Interrupted(why) => Error::Unavailable(why),
+            AttemptError::Unreachable(why) | AttemptError::Interrupted(why) | AttemptError::Overloaded(why, _) => Error::Unavailable(why),
         })
     }
 
@@ -378,6 +387,7 @@ impl NodePool {
         if status.is_success() {
             return read(response).await.map_err(classify);
         }
+        let retry_after_s = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
         let refusal = response.json::<Refusal>().await.map(|refusal| refusal.message);
         // A proxy's limit says nothing of another attempt, which may have gone straight to a node and been stored.
         let is_nodes_limit = refusal.as_ref().is_ok_and(|message| message.ends_with(TOO_LARGE_ENDING));
@@ -385,6 +395,10 @@ impl NodePool {
             refusal.unwrap_or_else(|_| format!("{} replied {status}; is that the URL of a node?", name(&node)));
         // These statuses describe the node or a proxy, not the request, so another node may succeed.
         Err(match status {
+            // A sender that paused for long would seem silent to its stream.
+            StatusCode::TOO_MANY_REQUESTS if !request.is_part_of_send() => {
+                AttemptError::Overloaded(message, Duration::from_secs(retry_after_s.unwrap_or(0)))
+            }
             StatusCode::TOO_MANY_REQUESTS
             | StatusCode::BAD_GATEWAY
             | StatusCode::SERVICE_UNAVAILABLE

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::Request;
@@ -27,6 +28,8 @@ enum ScriptedReply {
     SendThenFreeze(String),
     Freeze,
     Refuse(StatusCode),
+    /// A 429, with this `Retry-After`.
+    Overloaded(&'static str),
 }
 
 struct ScriptedNode {
@@ -65,6 +68,9 @@ async fn perform(reply: ScriptedReply) -> Response {
         }
         ScriptedReply::Freeze => std::future::pending().await,
         ScriptedReply::Refuse(status) => (status, Json(json!({"message": "no"}))).into_response(),
+        ScriptedReply::Overloaded(seconds) => {
+            (StatusCode::TOO_MANY_REQUESTS, [("retry-after", seconds)], Json(json!({"message": "no"}))).into_response()
+        }
     }
 }
 
@@ -125,6 +131,18 @@ async fn every_try_of_a_submit_has_the_same_key() {
     assert_eq!(seen(submit(&nodes)).await, [(Kind::Started, 0), (Kind::Final, 1)]);
     let requests = nodes.map(|node| node.requests.lock().clone());
     assert!(requests.iter().all(|tries| *tries == requests[0]) && !requests[0][0].1.is_empty(), "{requests:?}");
+}
+
+#[tokio::test]
+async fn an_overloaded_node_is_left_alone_for_as_long_as_it_asks_but_another_is_tried_at_once() {
+    let answer = || ScriptedReply::SendThenClose(answers(&[("final", 1, 1.0)]));
+    let (only, began) = (node([ScriptedReply::Overloaded("2"), answer()], &[]).await, Instant::now());
+    assert_eq!(seen(submit(&[&only])).await, [(Kind::Started, 0), (Kind::Final, 1)]);
+    assert!(began.elapsed() >= Duration::from_secs(2));
+
+    // A wait for this would outlast the submit's deadline.
+    let overloaded = node([ScriptedReply::Overloaded("18446744073709551615")], &[]).await;
+    assert_eq!(seen(submit(&[&overloaded, &node([answer()], &[]).await])).await, [(Kind::Started, 0), (Kind::Final, 1)]);
 }
 
 #[tokio::test]

@@ -45,6 +45,8 @@ pub struct Assignment {
     pub phase: Phase,
     /// How many nodes take part in the job.
     pub width: u32,
+    /// How long the job's clients had waited for its next answer when this was sent.
+    pub waited: Duration,
     /// Whether the job is over, so that all its state can go.
     pub ended: bool,
 }
@@ -71,6 +73,7 @@ impl Assignment {
             base: job_state.commit.window_close.as_ref().map(|window_close| window_close.base.cut.clone()),
             phase: job_state.phase,
             width,
+            waited: Duration::ZERO,
             ended: job_state.ending.is_some(),
         }
     }

@@ -19,6 +19,12 @@ pub type Time = Duration;
 /// The longest that a client is to wait from one answer to the next.
 pub const REFRESH_MAX: Duration = Duration::from_secs(10);
 
+/// A job whose clients have waited this long is starved: its own class has not been enough for its next answer.
+pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(3);
+
+/// No answer is planned for later than this after the last. The rest of [`REFRESH_MAX`] is for a fault.
+pub(crate) const PLANNED_GAP: Duration = Duration::from_secs(6);
+
 /// A worker reports this often, while it has anything new to say.
 pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(400);
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use firstlight_compute::runs::{Purpose, RunStore, Usage};
 use firstlight_model::JobId;
 use firstlight_model::progress::{Held, Load};
+use firstlight_protocol::Class;
 use firstlight_storage::objects;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
@@ -59,6 +60,7 @@ impl Monitor {
         register_gates(&mut registry);
         self.register_levels(&mut registry, ingest_bytes);
         self.register_state_bytes(&mut registry);
+        self.register_compute_time(&mut registry);
         let build = Info::new([("version", env!("CARGO_PKG_VERSION")), ("build", BUILD)]);
         registry.register("build", "What this node runs", build);
 
@@ -103,6 +105,15 @@ impl Monitor {
         }
         let delay = ConstGauge::new(self.coordinators.worst_delay().as_secs_f64());
         registry.register("refresh_delay_seconds", "How overdue the latest of this node's jobs is", delay);
+    }
+
+    fn register_compute_time(&self, registry: &mut Registry) {
+        let seconds = Family::<[(&str, String); 1], Counter<f64>>::default();
+        for class in Class::ALL {
+            let labels = [("class", format!("{class:?}").to_lowercase())];
+            seconds.get_or_create(&labels).inc_by(self.pool.served(class).as_secs_f64());
+        }
+        registry.register("compute_seconds", "Time of the compute threads, by the kind of work", seconds);
     }
 
     fn register_state_bytes(&self, registry: &mut Registry) {

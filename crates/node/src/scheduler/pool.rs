@@ -193,6 +193,11 @@ impl Pool {
         self.0.state.lock().queue.is_over_share(user)
     }
 
+    /// See [`RunQueue::served`].
+    pub(crate) fn served(&self, class: Class) -> Duration {
+        self.0.state.lock().queue.served(class)
+    }
+
     /// See [`RunQueue::queued_refresh_share`].
     pub(crate) fn queued_refresh_share(&self) -> f64 {
         self.0.state.lock().queue.queued_refresh_share()

@@ -47,7 +47,7 @@ pub(super) fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, Pool
             let chunk_source = state.chunk_sources.get(&job).cloned();
             MutexGuard::unlocked(state, || match task {
                 Some(step) => _ = step.run(),
-                None => chunk_source.expect("only a registered job has chunks").run_chunk(class == Class::Refresh),
+                None => chunk_source.expect("only a registered job has chunks").run_chunk(class.is_for_answers()),
             });
             charge_so_far(state);
             state.queue.on_item_ended(job);

@@ -28,11 +28,12 @@ struct Sent {
 }
 
 impl Announcer {
-    /// Sends the stored `state` to the nodes that are due it.
+    /// Sends the stored `state` to the nodes that are due it. The next answer has been `waited` for so long.
     pub(super) fn announce(
         &mut self,
         now: Time,
         state: &JobState,
+        waited: Duration,
         peers: &mut Peers,
         actions: &mut Vec<CoordinatorAction>,
     ) {
@@ -61,6 +62,7 @@ impl Announcer {
             if is_wide || self.0.contains_key(&to) {
                 self.0.insert(to, Sent { at: now, assignment: assignment.clone(), passed_over: 0 });
             }
+            let assignment = Assignment { waited, ..assignment };
             peers.on_assigned(now, to, state.revision, assignment.commit.is_some() || !assignment.map_tasks.is_empty());
             actions.push(CoordinatorAction::Assign { to, assignment, with_plan: peers.report(to).is_none() });
         }

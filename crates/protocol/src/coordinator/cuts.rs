@@ -28,7 +28,7 @@ use super::refresh::RefreshTimer;
 use super::urging::Urging;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
-use crate::spec::{REPORT_PERIOD, SENDERS_MAX};
+use crate::spec::{PLANNED_GAP, REPORT_PERIOD, SENDERS_MAX, STARVED_AFTER};
 use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, Phase, Reason, ReduceTask, Time};
 
 /// When map output is large, one map task in this many sends for each refresh.
@@ -91,7 +91,7 @@ impl CutAdvancer {
             last_answered: now,
             refresh: RefreshTimer::new(now, spec.every),
             waiting: OfferWait::default(),
-            urging: Urging::new(now, false),
+            urging: Urging::new(now),
             unrecorded: None,
             spec,
         }
@@ -120,10 +120,24 @@ impl CutAdvancer {
     ) {
         self.unrecorded = Some(verdict);
         self.last_answered = now;
-        self.urging = Urging::new(now, after_recovery);
+        self.urging.on_answered(now, after_recovery);
         // The first answer also waited for the constant stages, which are not run again.
         let pauses = self.spec.runs_stages_at(commit) && commit.seq > 1;
         self.refresh.on_answered(now, effort, after_recovery, pauses);
+    }
+
+    pub(super) fn on_place(&mut self, place: u32) {
+        self.urging.on_place(place);
+    }
+
+    /// How long clients have waited for the next answer, less any longer period that they asked for. A job that
+    /// `is_behind`, as in a recovery, has used up its planned gap.
+    pub(super) fn waited(&self, now: Time, is_behind: bool) -> Duration {
+        if self.spec.blocking {
+            return Duration::ZERO;
+        }
+        let waited = (now - self.last_answered).saturating_sub(self.spec.every.saturating_sub(STARVED_AFTER));
+        if is_behind || self.urging.follows_a_recovery() { waited.max(PLANNED_GAP) } else { waited }
     }
 
     /// Whether the next answer has waited for its levels as long as it may.

@@ -68,6 +68,7 @@ use self::windows::WindowPublisher;
 use self::writer::StateWriter;
 use crate::health::peers::Peers;
 use crate::health::stragglers::StragglerRules;
+use crate::spec::STARVED_AFTER;
 use crate::{
     EmittedWindows, Ending, Health, JobSpec, JobState, Need, Phase, Reason, ReduceTask, Remedy, Report, TICK, Time,
 };
@@ -250,6 +251,7 @@ impl Coordinator {
     /// The waitlist has given the job a place: 0 if it may finish now.
     pub fn on_place(&mut self, place: u32) {
         self.admission.on_place(place);
+        self.cuts.on_place(place);
     }
 
     /// Stops the job with its last estimate.
@@ -310,7 +312,8 @@ impl Coordinator {
     fn send_assignments(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
         let state = self.writer.state();
         self.ramp_up.enlist(state, &mut self.peers);
-        self.announcer.announce(now, state, &mut self.peers, actions);
+        let is_behind = self.recovery.is_under_way() || self.windows.is_behind(state);
+        self.announcer.announce(now, state, self.cuts.waited(now, is_behind), &mut self.peers, actions);
     }
 
     fn decide(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
@@ -359,6 +362,10 @@ impl Coordinator {
     fn on_answered(&mut self, now: Time, effort: Duration, verdict: Verdict) {
         self.has_unshown_answer |= verdict != Verdict::NoAnswer;
         self.termination.on_answered(self.writer.state().commit.seq, verdict);
+        // Workers that think the job starved would go on using the refreshes' time. A queued job has no work to use it for.
+        if self.cuts.waited(now, false) >= STARVED_AFTER && self.writer.state().phase != Phase::Queued {
+            self.writer.mark_dirty();
+        }
         self.cuts.on_answered(now, effort, verdict, &self.writer.state().commit, self.recovery.is_under_way());
         self.recovery.on_answered(now);
         self.recomputes = Recomputes::default();

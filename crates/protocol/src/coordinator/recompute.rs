@@ -40,6 +40,7 @@ impl Recomputes {
         recovery: &mut Recovery,
         trusted: &[NodeId],
     ) {
+        self.withdraw_for_new_nodes(writer, peers, trusted);
         self.withdraw_late(now, writer, peers, trusted);
         let state = writer.state();
         let reported = peers.reports().flat_map(|(_, report)| &report.rebuilds);
@@ -77,6 +78,21 @@ impl Recomputes {
     fn candidates(&self, trusted: &[NodeId]) -> Vec<NodeId> {
         let others: Vec<NodeId> = trusted.iter().copied().filter(|node| !self.stragglers.contains(node)).collect();
         if others.is_empty() { trusted.to_vec() } else { others }
+    }
+
+    /// When twice as many nodes could share the recomputes, as after a restart of most, the parts that are less than half
+    /// mapped are divided again. This blames no node, and so needs no evidence that one is slow rather than busy.
+    fn withdraw_for_new_nodes(&mut self, writer: &mut StateWriter, peers: &Peers, trusted: &[NodeId]) {
+        if self.divided_among == 0 || self.candidates(trusted).len() < 2 * self.divided_among {
+            return;
+        }
+        let has_barely_begun = |task: &MapTask| {
+            let unmapped = peers.map_task_report(task).map_or(task.todo.len(), |report| report.unmapped.into());
+            task.is_recompute() && unmapped > task.todo.len().div_ceil(2)
+        };
+        if writer.state().map_tasks.iter().any(has_barely_begun) {
+            writer.edit().map_tasks.retain(|task| !has_barely_begun(task));
+        }
     }
 
     /// Every answer waits for the slowest part of a recompute, so a late part is withdrawn, to be spread over the other

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::spec::PLANNED_GAP;
 use crate::{REFRESH_MAX, Time};
 
 /// Answers are spaced by this many times their effort,
@@ -16,10 +17,7 @@ const SPACING_MAX: Duration = Duration::from_secs(4);
 /// Answers that would then take over a third of the job's time are spaced to keep to a third, if the deadline allows.
 const COSTLY_SPACING_PER_EFFORT: u32 = 3;
 
-/// The next answer is planned for no later than this after the last. The rest of [`REFRESH_MAX`] is for a fault.
-const PLANNED_GAP: Duration = Duration::from_secs(6);
-
-/// An answer that takes most of that may use this much, so that the job can map between answers.
+/// An answer that takes most of [`PLANNED_GAP`] may use this much, so that the job can map between answers.
 const STRETCHED_GAP: Duration = Duration::from_secs(8);
 
 /// The earliest times for the next cut.

@@ -9,36 +9,64 @@ use std::time::Duration;
 
 use super::action::CoordinatorAction;
 use crate::health::peers::Peers;
+use crate::spec::STARVED_AFTER;
 use crate::{JobSpec, JobState, MapTaskId, Phase, Time};
 
-/// A queued job is refreshed this long after its last answer. The rest of the promised time is for waiting, and faults.
-const QUEUED_PERIOD: Duration = Duration::from_secs(5);
+/// The job at the head of the queue is refreshed this often, which leaves most of the promised time for faults.
+const QUEUED_GAP_MIN: Duration = Duration::from_secs(2);
+/// Each place adds this much, so that a long queue's refreshes fit their share,
+const GAP_PER_PLACE: Duration = Duration::from_millis(100);
+/// up to this.
+const QUEUED_GAP_MAX: Duration = Duration::from_secs(5);
 
-/// Any other job should have mapped something by itself within this time.
-const STARVED_PERIOD: Duration = Duration::from_secs(3);
+/// However long its refreshes take, a queued job rests for this long between them.
+const REST_MIN: Duration = Duration::from_secs(1);
 
 /// This many tasks are urged at once, so that one slow node does not delay the refresh,
 const TASKS_URGED: usize = 2;
 /// and as many others after each such wait.
 const RETRY_PERIOD: Duration = Duration::from_secs(2);
 
-/// The urging for one refresh.
+/// The urging for the next refresh.
 pub(super) struct Urging {
     answered_at: Time,
     /// Whether the last answer only ended a recovery, so that clients have waited long enough already.
-    is_overdue: bool,
+    follows_a_recovery: bool,
+    place: u32,
+    /// How long the last answer took from the first urging for it.
+    turnaround: Duration,
+    first_urged_at: Option<Time>,
     urged: BTreeSet<MapTaskId>,
     retry_at: Time,
 }
 
 impl Urging {
-    pub(super) fn new(answered_at: Time, is_overdue: bool) -> Urging {
-        Urging { answered_at, is_overdue, urged: BTreeSet::new(), retry_at: answered_at }
+    pub(super) fn new(now: Time) -> Urging {
+        let (follows_a_recovery, place, turnaround, first_urged_at, urged) = Default::default();
+        Urging { answered_at: now, follows_a_recovery, place, turnaround, first_urged_at, urged, retry_at: now }
     }
 
+    pub(super) fn on_answered(&mut self, now: Time, after_recovery: bool) {
+        let turnaround = now - self.first_urged_at.unwrap_or(now);
+        *self = Urging { follows_a_recovery: after_recovery, place: self.place, turnaround, ..Urging::new(now) };
+    }
+
+    pub(super) fn on_place(&mut self, place: u32) {
+        self.place = place;
+    }
+
+    pub(super) fn follows_a_recovery(&self) -> bool {
+        self.follows_a_recovery
+    }
+
+    /// A queued job's urging is timed backwards from when its answer is wanted.
     pub(super) fn is_due(&self, now: Time, state: &JobState) -> bool {
-        self.is_overdue
-            || now - self.answered_at >= if state.phase == Phase::Queued { QUEUED_PERIOD } else { STARVED_PERIOD }
+        let gap = (QUEUED_GAP_MIN + GAP_PER_PLACE * self.place).min(QUEUED_GAP_MAX);
+        let rest = match state.phase {
+            Phase::Queued => gap.saturating_sub(self.turnaround).max(REST_MIN),
+            Phase::Opening { .. } | Phase::Finishing => STARVED_AFTER,
+        };
+        self.follows_a_recovery || self.first_urged_at.is_some() || now - self.answered_at >= rest
     }
 
     /// Urges some of the `awaited` tasks, if it is time to. Call it while a refresh is due and lacks offers.
@@ -62,6 +90,7 @@ impl Urging {
         });
         for (task, _) in tasks.into_iter().take(TASKS_URGED) {
             self.urged.insert(task.id);
+            self.first_urged_at.get_or_insert(now);
             self.retry_at = now + RETRY_PERIOD;
             actions.push(CoordinatorAction::Collect { to: task.node, map_task: task.id, must_map: true });
         }

@@ -5,9 +5,6 @@
 
 use std::time::Duration;
 
-/// Refreshes have this floor instead of their own while one of them is overdue. The promise outranks the cap.
-const OVERDUE_FLOOR: f64 = 0.40;
-
 /// A class saves up its floor for at most this long.
 const SAVINGS_MAX: Duration = Duration::from_millis(100);
 
@@ -24,6 +21,9 @@ pub enum Class {
     Continuous,
     /// The jobs whose turn it is to finish.
     Finishing,
+    /// What an answer waits for that is about to be late, and continuous queries that are behind. Such work may also run
+    /// as a refresh.
+    Overdue,
     /// What any job's next answer waits for. Such work may also run in its job's own class.
     Refresh,
     /// Builds of samples.
@@ -35,19 +35,26 @@ pub enum Class {
 }
 
 impl Class {
-    pub(super) const ALL: [Class; 7] = {
+    /// Every class, in order.
+    pub const ALL: [Class; 8] = {
         use Class::*;
-        [Opening, Continuous, Finishing, Refresh, Upkeep, Background, Spare]
+        [Opening, Continuous, Finishing, Overdue, Refresh, Upkeep, Background, Spare]
     };
 
     /// The share of a busy node that the class gets even while earlier classes have work.
     pub const fn floor(self) -> f64 {
         match self {
+            Class::Overdue => 0.25,
             Class::Continuous | Class::Finishing => 0.20,
             Class::Refresh | Class::Upkeep => 0.15,
             Class::Background => 0.03,
             Class::Opening | Class::Spare => 0.0,
         }
+    }
+
+    /// Whether the class runs only what answers wait for, and is no job's own.
+    pub fn is_for_answers(self) -> bool {
+        matches!(self, Class::Overdue | Class::Refresh)
     }
 }
 
@@ -65,10 +72,9 @@ impl Floors {
         Class::ALL.into_iter().filter(|&class| has_work(class)).min_by_key(|&class| !self.is_owed(class))
     }
 
-    pub(super) fn charge(&mut self, charged: Class, time: Duration, is_refresh_overdue: bool) {
+    pub(super) fn charge(&mut self, charged: Class, time: Duration) {
         for (class, owed_s) in Class::ALL.into_iter().zip(&mut self.0) {
-            let floor = if class == Class::Refresh && is_refresh_overdue { OVERDUE_FLOOR } else { class.floor() };
-            let balance_s = *owed_s + (floor - f64::from(class == charged)) * time.as_secs_f64();
+            let balance_s = *owed_s + (class.floor() - f64::from(class == charged)) * time.as_secs_f64();
             let [debt_max_s, savings_max_s] = [DEBT_MAX, SAVINGS_MAX].map(|it| class.floor() * it.as_secs_f64());
             *owed_s = balance_s.clamp(-debt_max_s, savings_max_s);
         }

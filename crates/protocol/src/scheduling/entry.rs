@@ -6,16 +6,30 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::classes::Class;
-use crate::AwaitedMapping;
+use crate::{AwaitedMapping, Time};
 
 /// Costs are compared by how often they double this. Jobs of about equal cost then go in order of arrival, which every
 /// node sees alike, and not by the noise in each node's measurements.
 const COST_GRAIN: Duration = Duration::from_millis(50);
 
+/// A job that waits for its first estimate goes ahead of those that have one, unless it costs this many doublings more.
+const FIRST_ESTIMATE_RANKS: u32 = 2;
+
 /// An answer that has had this much of the refreshes' time goes behind the others, whatever its deadline,
 const CHEAP_REFRESH_MAX: Duration = Duration::from_secs(2);
-/// and after this much it goes on only in its job's own class.
+/// and after this much it goes on only in its job's own class, unless the job is continuous.
 const REFRESH_ALLOWANCE: Duration = Duration::from_secs(4);
+
+/// How much a job's next answer may use of the node, beyond the job's own class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// Nothing more.
+    OnTime,
+    /// [`Class::Refresh`].
+    Due,
+    /// [`Class::Overdue`] as well.
+    Overdue,
+}
 
 /// What a job currently wants of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,8 +42,12 @@ pub struct Demand {
     ///
     /// [`Priority::Of`]: super::Priority::Of
     pub awaited: AwaitedMapping,
-    /// Whether that answer may use the refreshes' share of the node.
-    pub claims_refresh: bool,
+    /// How much of the node that answer may use.
+    pub urgency: Urgency,
+    /// Since when the job's clients have waited for it, by the node's clock.
+    pub waiting_since: Time,
+    /// Whether the job has given an estimate.
+    pub has_estimate: bool,
     /// The number of the job's latest cut.
     pub cut: u64,
     /// The thread time that the job's opening should still take here.
@@ -50,7 +68,9 @@ impl Demand {
             class,
             chunk: None,
             awaited,
-            claims_refresh: true,
+            urgency: Urgency::OnTime,
+            waiting_since: Time::ZERO,
+            has_estimate: false,
             cut: 0,
             forecast,
             width: 1,
@@ -64,9 +84,11 @@ impl Demand {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SortKey {
     pub(super) cost: u32,
-    turn: Duration,
+    pub(super) turn: Duration,
     arrival: u64,
 }
+
+type Places = [Option<(Class, SortKey)>; 3];
 
 /// One job on one node. `E` is a step of a task.
 pub(super) struct JobEntry<E> {
@@ -79,18 +101,14 @@ pub(super) struct JobEntry<E> {
     pub(super) running_items: u32,
     /// How many of those have given up their threads to wait for a service.
     pub(super) waiting_items: u32,
-    /// Where the job is listed: in its own class, and among the refreshes.
-    pub(super) places: [Option<(Class, SortKey)>; 2],
-    /// When the job last had a thread, or began to wait for one.
-    pub(super) waiting_since: Duration,
+    /// Where the job is listed: in its own class, among the refreshes, and among the overdue.
+    pub(super) places: Places,
     threads: u32,
     arrival: u64,
     service: Duration,
     /// The job's virtual time within a class whose jobs take turns, as in start-time fair queueing.
     turn: (Class, Duration),
-    /// When this node heard of the job's last two cuts. Only the coordinator knows whether the later one has been
-    /// answered, so the deadline runs from the earlier.
-    cuts_at: [Duration; 2],
+    arrived_at: Duration,
     /// How much of the refreshes' time the job has had since its latest cut.
     refresh_service: Duration,
 }
@@ -105,20 +123,18 @@ impl<E> JobEntry<E> {
             other_tasks: VecDeque::new(),
             running_items: 0,
             waiting_items: 0,
-            places: [None; 2],
-            waiting_since: now,
+            places: [None; 3],
             threads,
             arrival,
             service: Duration::ZERO,
             turn: (Class::Opening, Duration::ZERO),
-            cuts_at: [now; 2],
+            arrived_at: now,
             refresh_service: Duration::ZERO,
         }
     }
 
-    pub(super) fn set_demand(&mut self, demand: Demand, now: Duration) {
+    pub(super) fn set_demand(&mut self, demand: Demand) {
         if demand.cut != self.demand.cut {
-            self.cuts_at = [self.cuts_at[1], now];
             self.refresh_service = Duration::ZERO;
         }
         self.demand = demand;
@@ -126,7 +142,7 @@ impl<E> JobEntry<E> {
 
     pub(super) fn charge(&mut self, class: Class, time: Duration) {
         self.service += time;
-        if class == Class::Refresh {
+        if class.is_for_answers() {
             self.refresh_service += time;
         } else if class == self.turn.0 {
             self.turn.1 += time;
@@ -140,7 +156,16 @@ impl<E> JobEntry<E> {
 
     /// The job's rank among the openings.
     pub(super) fn rank(&self) -> u32 {
-        (1 + self.cost().as_micros() * u128::from(self.demand.width) / COST_GRAIN.as_micros()).ilog2()
+        let doublings = (1 + self.cost().as_micros() * u128::from(self.demand.width) / COST_GRAIN.as_micros()).ilog2();
+        doublings + crate::knob("FIRST", FIRST_ESTIMATE_RANKS.into()) as u32 * u32::from(self.demand.has_estimate)
+    }
+
+    pub(super) fn opening_key(&self, now: Duration) -> SortKey {
+        let (step, age) = (crate::knob("STEP", 0), crate::knob("AGE", 2500));
+        if step == 0 || now - self.arrived_at > Duration::from_millis(age) {
+            return SortKey { cost: 1 + self.rank(), turn: Duration::ZERO, arrival: self.arrival };
+        }
+        SortKey { cost: 0, turn: self.arrived_at + Duration::from_millis(step) * self.rank(), arrival: self.arrival }
     }
 
     /// The job's virtual time, if that is kept in `class`.
@@ -149,8 +174,8 @@ impl<E> JobEntry<E> {
     }
 
     /// Where the job should now be listed. `turns` has each class's virtual time.
-    pub(super) fn find_places(&mut self, turns: &[Duration]) -> [Option<(Class, SortKey)>; 2] {
-        let Demand { class, chunk, awaited, .. } = self.demand;
+    pub(super) fn find_places(&mut self, turns: &[Duration], now: Duration) -> Places {
+        let Demand { class, chunk, awaited, urgency, waiting_since, .. } = self.demand;
         let (may_start, arrival) = (self.may_start_long_items(), self.arrival);
         let has_answer_tasks = !self.brief_tasks.is_empty() || may_start && !self.answer_tasks.is_empty();
         let has_other_tasks = may_start && !self.other_tasks.is_empty();
@@ -159,7 +184,7 @@ impl<E> JobEntry<E> {
         let own_class = (has_answer_tasks || has_other_tasks).then_some(class).into_iter().chain(chunk).min();
         let own = own_class.map(|class| {
             if class == Class::Opening {
-                return (class, SortKey { cost: self.rank(), turn: Duration::ZERO, arrival });
+                return (class, self.opening_key(now));
             }
             // Idleness earns no credit.
             let turn = self.turn_in(class).unwrap_or_default().max(turns[class as usize]);
@@ -169,15 +194,19 @@ impl<E> JobEntry<E> {
         let is_awaited = has_answer_tasks
             || has_other_tasks && awaited != AwaitedMapping::Nothing
             || chunk.is_some() && awaited == AwaitedMapping::Next;
-        let has_claim = is_awaited && self.demand.claims_refresh && self.refresh_service < REFRESH_ALLOWANCE;
-        let cost = u32::from(self.refresh_service > CHEAP_REFRESH_MAX);
-        [own, has_claim.then_some((Class::Refresh, SortKey { cost, turn: self.cuts_at[0], arrival }))]
+        let is_continuous = class == Class::Continuous;
+        let has_claim = is_awaited && (is_continuous || self.refresh_service < REFRESH_ALLOWANCE);
+        // A backlog can take any time, so it gets only what other jobs' answers leave.
+        let is_costly = self.refresh_service > CHEAP_REFRESH_MAX || is_continuous && urgency == Urgency::Overdue;
+        let key = SortKey { cost: is_costly.into(), turn: waiting_since, arrival };
+        let claim = |class, from| (has_claim && urgency >= from).then_some((class, key));
+        [own, claim(Class::Refresh, Urgency::Due), claim(Class::Overdue, Urgency::Overdue)]
     }
 
     /// The task to run on a thread of `class`, or `None` for a chunk. Tasks go first, since they turn what has been
     /// mapped into an answer.
     pub(super) fn take_task(&mut self, class: Class) -> Option<E> {
-        let is_any_wanted = class != Class::Refresh || self.demand.awaited != AwaitedMapping::Nothing;
+        let is_any_wanted = !class.is_for_answers() || self.demand.awaited != AwaitedMapping::Nothing;
         let for_answer = self.brief_tasks.pop_front().or_else(|| self.answer_tasks.pop_front());
         for_answer.or_else(|| self.other_tasks.pop_front_if(|_| is_any_wanted))
     }

@@ -22,7 +22,7 @@ mod waitlist;
 use serde::{Deserialize, Serialize};
 
 pub use self::classes::Class;
-pub use self::entry::Demand;
+pub use self::entry::{Demand, Urgency};
 pub use self::places::{Need, Ticket};
 pub use self::run_queue::{Priority, RunQueue, WorkItem};
 pub use self::waitlist::{ClusterView, Waitlist, WaitlistAction, WaitlistMessage};

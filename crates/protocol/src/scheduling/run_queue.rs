@@ -12,9 +12,6 @@ use firstlight_model::JobId;
 use super::classes::{Class, Floors};
 use super::entry::{Demand, JobEntry, SortKey};
 
-/// A refresh is overdue once it has waited this long for a thread.
-const REFRESH_WAIT_MAX: Duration = Duration::from_millis(500);
-
 /// A user whose openings have taken half of the node, and this much more, goes behind the other users.
 const USER_BURST: Duration = Duration::from_secs(1);
 
@@ -78,6 +75,8 @@ pub struct RunQueue<E> {
     /// When each user's half of the node will have paid for their openings, as in a leaky bucket.
     paid_at: Vec<Duration>,
     now: Duration,
+    /// The thread time that each class has had.
+    served: [Duration; Class::ALL.len()],
     queued_refresh_share: f64,
 }
 
@@ -95,6 +94,7 @@ impl<E> RunQueue<E> {
             users: BTreeMap::new(),
             paid_at: Vec::new(),
             now: Duration::ZERO,
+            served: Default::default(),
             queued_refresh_share: 0.0,
         }
     }
@@ -123,7 +123,7 @@ impl<E> RunQueue<E> {
 
     /// Replaces what `job` wants.
     pub fn set_demand(&mut self, job: JobId, demand: Demand) {
-        self.update(job, |entry, now| entry.set_demand(demand, now));
+        self.update(job, |entry| entry.set_demand(demand));
     }
 
     /// Queues a step of a task. A task of a job that is not registered joins the quick ones.
@@ -131,7 +131,7 @@ impl<E> RunQueue<E> {
         let Some(job) = priority.job().filter(|&job| self.is_registered(job)) else {
             return self.quick.push_back(task);
         };
-        self.update(job, |entry, _| match priority {
+        self.update(job, |entry| match priority {
             Priority::QuickOf(_) => entry.brief_tasks.push_back(task),
             Priority::Answer(_) => entry.answer_tasks.push_back(task),
             Priority::Of(_) | Priority::Quick => entry.other_tasks.push_back(task),
@@ -141,7 +141,7 @@ impl<E> RunQueue<E> {
     /// Counts a work item of `job` that has begun to wait for a service, or has ceased to.
     pub fn set_waiting(&mut self, job: JobId, is_waiting: bool) {
         let change = if is_waiting { 1 } else { -1 };
-        self.update(job, |entry, _| entry.waiting_items = entry.waiting_items.saturating_add_signed(change));
+        self.update(job, |entry| entry.waiting_items = entry.waiting_items.saturating_add_signed(change));
     }
 
     /// The work for a thread that is free.
@@ -163,17 +163,17 @@ impl<E> RunQueue<E> {
         if !self.quick.is_empty() || !is_owed && self.next_class()? == Class::Opening {
             return self.next_item();
         }
-        let mut refreshes = self.jobs_in(Class::Refresh).take_while(|_| self.floors.is_owed(Class::Refresh));
-        let (job, _) = refreshes.find(|(_, entry)| !entry.brief_tasks.is_empty())?;
-        drop(refreshes);
-        self.dispatch(job, Class::Refresh)
+        let with_brief_task = |class| Some((self.jobs_in(class).find(|(_, it)| !it.brief_tasks.is_empty())?.0, class));
+        let mut owed = Class::ALL.into_iter().filter(|&it| it.is_for_answers() && self.floors.is_owed(it));
+        let (job, class) = owed.find_map(with_brief_task)?;
+        self.dispatch(job, class)
     }
 
     /// The first task in order of priority, skipping all chunks.
     pub fn next_task(&mut self) -> Option<WorkItem<E>> {
         self.next_quick().or_else(|| {
             let with_task = |class| Some((self.jobs_in(class).find(|(_, entry)| entry.has_task())?.0, class));
-            let (job, class) = Class::ALL.into_iter().filter(|&it| it != Class::Refresh).find_map(with_task)?;
+            let (job, class) = Class::ALL.into_iter().filter(|it| !it.is_for_answers()).find_map(with_task)?;
             self.dispatch(job, class)
         })
     }
@@ -189,18 +189,18 @@ impl<E> RunQueue<E> {
 
     /// Whether a work item of `job`, which is running in `class`, keeps a cheaper job's opening waiting.
     pub fn is_outranked(&self, job: JobId, class: Class) -> bool {
-        let own_cost = self.jobs.get(&job).filter(|_| class == Class::Opening).map(JobEntry::rank);
+        let own_cost = self.jobs.get(&job).filter(|_| class == Class::Opening).map(|it| it.opening_key(self.now));
         let first = self.waiting[Class::Opening as usize].iter().find(|&&(_, other, _)| other != job);
-        first.is_some_and(|(key, ..)| own_cost.is_none_or(|own_cost| key.cost < own_cost))
+        first.is_some_and(|(key, ..)| own_cost.is_none_or(|own_cost| (key.cost, key.turn) < (own_cost.cost, own_cost.turn)))
     }
 
     /// Records time that one of a job's work items has taken. A long item should be charged as it goes.
     pub fn charge(&mut self, job: JobId, class: Class, took: Duration) {
         let time = took / self.threads;
         self.now += time;
-        let is_overdue = self.jobs_in(Class::Refresh).any(|(_, it)| self.now - it.waiting_since > REFRESH_WAIT_MAX);
-        self.floors.charge(class, time, is_overdue);
-        let charged = self.update(job, |entry, _| {
+        self.served[class as usize] += took;
+        self.floors.charge(class, time);
+        let charged = self.update(job, |entry| {
             entry.charge(class, time);
             (entry.user, entry.demand.is_queued)
         });
@@ -208,13 +208,18 @@ impl<E> RunQueue<E> {
         if class == Class::Opening {
             self.paid_at[user] = (self.paid_at[user].max(self.now - time) + 2 * time).min(self.now + 4 * USER_BURST);
         }
-        let (sample, weight) = (f64::from(is_queued && class == Class::Refresh), time.div_duration_f64(RECENT));
+        let (sample, weight) = (f64::from(is_queued && class.is_for_answers()), time.div_duration_f64(RECENT));
         self.queued_refresh_share += (sample - self.queued_refresh_share) * weight.min(1.0);
     }
 
     /// One of a job's work items has ended.
     pub fn on_item_ended(&mut self, job: JobId) {
         self.jobs.entry(job).and_modify(|entry| entry.running_items = entry.running_items.saturating_sub(1));
+    }
+
+    /// The thread time that `class` has had so far.
+    pub fn served(&self, class: Class) -> Duration {
+        self.served[class as usize]
     }
 
     /// The share of the node's recent work that went to refreshing queued jobs.
@@ -256,21 +261,17 @@ impl<E> RunQueue<E> {
         if let Some(turn) = self.jobs.get(&job)?.turn_in(class) {
             self.turns[class as usize] = turn;
         }
-        self.update(job, |entry, now| {
+        self.update(job, |entry| {
             entry.running_items += 1;
-            entry.waiting_since = now;
             WorkItem::Job { job, class, task: entry.take_task(class) }
         })
     }
 
     /// Changes a job's entry, and moves the job to the places that it then has. `None` if it is not registered.
-    fn update<T>(&mut self, job: JobId, change: impl FnOnce(&mut JobEntry<E>, Duration) -> T) -> Option<T> {
+    fn update<T>(&mut self, job: JobId, change: impl FnOnce(&mut JobEntry<E>) -> T) -> Option<T> {
         let entry = self.jobs.get_mut(&job)?;
-        let outcome = change(entry, self.now);
-        let places = entry.find_places(&self.turns);
-        if let [_, None] = entry.places {
-            entry.waiting_since = self.now;
-        }
+        let outcome = change(entry);
+        let places = entry.find_places(&self.turns, self.now);
         for (old, new) in std::mem::replace(&mut entry.places, places).into_iter().zip(places) {
             if old != new {
                 old.inspect(|&(class, key)| _ = self.waiting[class as usize].remove(&(key, job, entry.user)));

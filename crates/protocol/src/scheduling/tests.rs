@@ -20,7 +20,7 @@ fn opening(forecast_ms: u64, width: u32) -> Demand {
 
 /// A queued job whose refresh waits for a chunk.
 fn refreshing() -> Demand {
-    Demand { awaited: AwaitedMapping::Next, is_queued: true, ..mapping(Spare) }
+    Demand { awaited: AwaitedMapping::Next, is_queued: true, urgency: Urgency::Due, ..mapping(Spare) }
 }
 
 /// One thread with these users' jobs, the oldest first. A job's id is its index.
@@ -86,11 +86,27 @@ fn a_flood_of_cheap_openings_leaves_half_to_another_user() {
 }
 
 #[test]
-fn refreshes_take_15_percent_and_40_while_one_is_overdue() {
-    let beside_finishing =
-        |count| [[("ann", mapping(Finishing))].as_slice(), &vec![("bob", refreshing()); count]].concat();
-    assert_eq!(shares(&mut busy_with(&beside_finishing(1)), 10_000), [85, 15]);
-    assert_eq!(shares(&mut busy_with(&beside_finishing(500)), 60_000), [60, 40]);
+fn refreshes_take_15_percent_however_many_they_are_and_one_that_is_overdue_has_25_more() {
+    let mut jobs = [[("ann", mapping(Finishing))].as_slice(), &[("bob", refreshing()); 500]].concat();
+    assert_eq!(shares(&mut busy_with(&jobs[..2]), 10_000), [85, 15]);
+    assert_eq!(shares(&mut busy_with(&jobs), 60_000), [85, 15]);
+    jobs[1].1 = Demand { urgency: Urgency::Overdue, waiting_since: CHUNK, ..refreshing() };
+    assert_eq!(shares(&mut busy_with(&jobs), 5000), [60, 25, 15]);
+}
+
+#[test]
+fn the_refresh_that_clients_have_waited_for_longest_goes_first() {
+    let since = |seconds| ("ann", Demand { waiting_since: Duration::from_secs(seconds), ..refreshing() });
+    assert_eq!(shares(&mut busy_with(&[since(5), since(2), since(4)]), 1000), [0, 100, 0]);
+}
+
+#[test]
+fn a_continuous_query_that_is_behind_takes_what_the_refreshes_leave_for_as_long_as_it_is() {
+    let behind = Demand { awaited: AwaitedMapping::Next, urgency: Urgency::Overdue, ..mapping(Continuous) };
+    let mut queue = busy_with(&[("ann", mapping(Opening)), ("bob", behind), ("cy", Demand::of_tasks(Spare))]);
+    assert_eq!(shares(&mut queue, 60_000), [40, 60, 0]);
+    queue.set_demand(JobId(2), Demand { waiting_since: Duration::MAX, ..refreshing() });
+    assert_eq!(shares(&mut queue, 10_000), [40, 45, 15]);
 }
 
 #[test]

@@ -3,25 +3,27 @@
 use std::time::Duration;
 
 use super::{AwaitedMapping, MapPriority, Worker};
-use crate::{Class, Demand, Phase, Time};
+use crate::spec::{PLANNED_GAP, STARVED_AFTER};
+use crate::{Assignment, Class, Demand, Phase, Time, Urgency};
 
-/// An opening goes first anyway, so it leaves the refreshes' share to other jobs until its answers are this far apart.
-const OPENING_STARVED_AFTER: Duration = Duration::from_secs(3);
-
-/// When a worker heard of its job's last two cuts, to within a tick.
+/// The wait for a job's next answer, carried forward by this node's clock from the latest assignment.
 #[derive(Default)]
-pub(super) struct CutTimes {
-    latest: Option<(u64, [Time; 2])>,
-    since_earlier_cut: Duration,
+pub(super) struct AnswerWait {
+    revision: u64,
+    /// When the wait began, plus [`AnswerWait::OFFSET`].
+    began: Time,
+    waited: Duration,
 }
 
-impl CutTimes {
-    pub(super) fn on_tick(&mut self, now: Time, seq: u64) {
-        let (last_seq, heard_at) = self.latest.get_or_insert((seq, [now; 2]));
-        if std::mem::replace(last_seq, seq) != seq {
-            *heard_at = [heard_at[1], now];
+impl AnswerWait {
+    /// A wait may be older than the node's clock.
+    const OFFSET: Duration = Duration::from_secs(3600);
+
+    pub(super) fn advance(&mut self, now: Time, assignment: &Assignment) {
+        if std::mem::replace(&mut self.revision, assignment.revision) != assignment.revision {
+            self.began = (now + Self::OFFSET).saturating_sub(assignment.waited);
         }
-        self.since_earlier_cut = now - heard_at[0];
+        self.waited = (now + Self::OFFSET).saturating_sub(self.began);
     }
 }
 
@@ -47,7 +49,9 @@ impl<D: Clone> Worker<D> {
             class,
             chunk: if has_stage { Some(class) } else { chunk },
             awaited: if has_stage { AwaitedMapping::Next } else { awaited },
-            claims_refresh: class != Class::Opening || self.cut_times.since_earlier_cut > OPENING_STARVED_AFTER,
+            urgency: self.urgency(class, awaited),
+            waiting_since: self.answer_wait.began,
+            has_estimate: assignment.phase != Phase::Opening { goal: 0 },
             cut: assignment.seq,
             forecast: match assignment.phase {
                 Phase::Opening { goal } => self.mapper.time_to_reach(assignment.horizon.unwrap_or(goal)),
@@ -56,6 +60,21 @@ impl<D: Clone> Worker<D> {
             width: assignment.width,
             is_queued: assignment.phase == Phase::Queued,
             is_unwatched: assignment.is_unwatched,
+        }
+    }
+
+    /// A job that has a floor of its own leaves the refreshes' share to the others, until it is starved.
+    fn urgency(&self, class: Class, awaited: AwaitedMapping) -> Urgency {
+        let (assignment, waited) = (&self.assignment, self.answer_wait.waited);
+        // A wide job's mappers are not told of each answer, and most answers do not wait for them.
+        let is_on_the_way =
+            assignment.commit.is_some() || assignment.phase == Phase::Queued || awaited != AwaitedMapping::Nothing;
+        if waited >= PLANNED_GAP && is_on_the_way && !assignment.is_unwatched {
+            Urgency::Overdue
+        } else if waited >= STARVED_AFTER || matches!(class, Class::Background | Class::Continuous) {
+            Urgency::Due
+        } else {
+            Urgency::OnTime
         }
     }
 }

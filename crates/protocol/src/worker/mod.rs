@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::{Chunk, Failure, Label, NodeId};
 
-use self::demand::CutTimes;
+use self::demand::AnswerWait;
 use self::mapper::Mapper;
 use self::reducer::Reducer;
 pub use self::stage_input::Pulled;
@@ -215,7 +215,7 @@ pub struct Worker<D> {
     lacks_room: bool,
     health: Arc<Health>,
     map_clock: MapClock,
-    cut_times: CutTimes,
+    answer_wait: AnswerWait,
     /// The share of the node's threads that other work left for this job's chunks, at the last tick.
     thread_share: f64,
     threads: u32,
@@ -240,7 +240,7 @@ impl<D: Clone> Worker<D> {
             lacks_room: false,
             health: Arc::default(),
             map_clock: MapClock::default(),
-            cut_times: CutTimes::default(),
+            answer_wait: AnswerWait::default(),
             thread_share: 1.0,
             threads,
             task_failures: Vec::new(),
@@ -300,7 +300,7 @@ impl<D: Clone> Worker<D> {
         let taken_by_others = busy_threads.saturating_sub(self.mapper.running()).min(threads);
         self.thread_share = 1.0 - f64::from(taken_by_others) / f64::from(threads);
         self.health = health;
-        self.cut_times.on_tick(now, self.assignment.seq);
+        self.answer_wait.advance(now, &self.assignment);
         self.map_time(now);
     }
 
@@ -434,6 +434,7 @@ impl<D: Clone> Worker<D> {
     /// What to do now. Call it after every event, and at least every 100 ms.
     pub fn poll(&mut self, now: Time) -> Vec<WorkerAction<D>> {
         let mut actions = Vec::new();
+        self.answer_wait.advance(now, &self.assignment);
         self.mapper.poll(now, &self.assignment, &mut actions);
         let mut must_report = false;
         for reducer in self.reducers.values_mut() {

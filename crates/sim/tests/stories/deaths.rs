@@ -113,9 +113,7 @@ fn chunks_that_are_mapped_again_for_a_rebuild_are_counted_once_for_each_time() {
     }
 }
 
-/// Expected to fail: `journal/bugs/jobs-rebuild-stays-on-a-busy-survivor.md`.
 #[test]
-#[should_panic(expected = "the rebuild waited for the survivor")]
 fn nodes_that_come_back_relieve_a_busy_survivor_of_a_rebuild() {
     let deaths = Fault { lasts: seconds(3), ..for_good(60, Victim::Seats(1..5), Harm::Crash) };
     let rush = Fault { lasts: seconds(60), ..for_good(60, Victim::Seats(0..1), Harm::Busy) };
