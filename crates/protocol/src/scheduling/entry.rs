@@ -13,7 +13,7 @@ use crate::{AwaitedMapping, Time};
 const COST_GRAIN: Duration = Duration::from_millis(50);
 
 /// A job that waits for its first estimate goes ahead of those that have one, unless it costs this many doublings more.
-const FIRST_ESTIMATE_RANKS: u32 = 2;
+pub(super) const FIRST_ESTIMATE_RANKS: u32 = 2;
 
 /// An answer that has had this much of the refreshes' time goes behind the others, whatever its deadline,
 const CHEAP_REFRESH_MAX: Duration = Duration::from_secs(2);
@@ -84,8 +84,8 @@ impl Demand {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SortKey {
     pub(super) cost: u32,
-    pub(super) turn: Duration,
-    arrival: u64,
+    turn: Duration,
+    pub(super) arrival: u64,
 }
 
 type Places = [Option<(Class, SortKey)>; 3];
@@ -108,7 +108,7 @@ pub(super) struct JobEntry<E> {
     service: Duration,
     /// The job's virtual time within a class whose jobs take turns, as in start-time fair queueing.
     turn: (Class, Duration),
-    arrived_at: Duration,
+    pub(super) arrived_at: Duration,
     /// How much of the refreshes' time the job has had since its latest cut.
     refresh_service: Duration,
 }
@@ -157,15 +157,7 @@ impl<E> JobEntry<E> {
     /// The job's rank among the openings.
     pub(super) fn rank(&self) -> u32 {
         let doublings = (1 + self.cost().as_micros() * u128::from(self.demand.width) / COST_GRAIN.as_micros()).ilog2();
-        doublings + crate::knob("FIRST", FIRST_ESTIMATE_RANKS.into()) as u32 * u32::from(self.demand.has_estimate)
-    }
-
-    pub(super) fn opening_key(&self, now: Duration) -> SortKey {
-        let (step, age) = (crate::knob("STEP", 0), crate::knob("AGE", 2500));
-        if step == 0 || now - self.arrived_at > Duration::from_millis(age) {
-            return SortKey { cost: 1 + self.rank(), turn: Duration::ZERO, arrival: self.arrival };
-        }
-        SortKey { cost: 0, turn: self.arrived_at + Duration::from_millis(step) * self.rank(), arrival: self.arrival }
+        doublings + FIRST_ESTIMATE_RANKS * u32::from(self.demand.has_estimate)
     }
 
     /// The job's virtual time, if that is kept in `class`.
@@ -174,7 +166,7 @@ impl<E> JobEntry<E> {
     }
 
     /// Where the job should now be listed. `turns` has each class's virtual time.
-    pub(super) fn find_places(&mut self, turns: &[Duration], now: Duration) -> Places {
+    pub(super) fn find_places(&mut self, turns: &[Duration]) -> Places {
         let Demand { class, chunk, awaited, urgency, waiting_since, .. } = self.demand;
         let (may_start, arrival) = (self.may_start_long_items(), self.arrival);
         let has_answer_tasks = !self.brief_tasks.is_empty() || may_start && !self.answer_tasks.is_empty();
@@ -184,7 +176,7 @@ impl<E> JobEntry<E> {
         let own_class = (has_answer_tasks || has_other_tasks).then_some(class).into_iter().chain(chunk).min();
         let own = own_class.map(|class| {
             if class == Class::Opening {
-                return (class, self.opening_key(now));
+                return (class, SortKey { cost: self.rank(), turn: Duration::ZERO, arrival });
             }
             // Idleness earns no credit.
             let turn = self.turn_in(class).unwrap_or_default().max(turns[class as usize]);

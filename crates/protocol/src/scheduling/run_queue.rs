@@ -1,6 +1,6 @@
 //! All the work that waits for one node's compute threads.
 //!
-//! [`Class`] decides between kinds of work. Among openings the cheapest goes first, and among refreshes the earliest
+//! [`Class`] decides between kinds of work. Openings go to the cheapest and the oldest by halves, and among refreshes the earliest
 //! deadline. In the other classes jobs take equal turns. The queue's only clock is the time that it has been charged, so
 //! it stands still on an idle node.
 
@@ -10,7 +10,14 @@ use std::time::Duration;
 use firstlight_model::JobId;
 
 use super::classes::{Class, Floors};
-use super::entry::{Demand, JobEntry, SortKey};
+use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
+
+/// The oldest opening has half of the openings' time once it is this old. By cost alone, the costliest would wait for a
+/// moment with no other opening, which on a busy node may never come.
+const OLD_OPENING_AGE: Duration = Duration::from_millis(400);
+
+/// The oldest opening saves up, or owes, at most this much of its half.
+const OLD_OPENING_BALANCE_MAX_S: f64 = 0.02;
 
 /// A user whose openings have taken half of the node, and this much more, goes behind the other users.
 const USER_BURST: Duration = Duration::from_secs(1);
@@ -71,6 +78,8 @@ pub struct RunQueue<E> {
     /// The virtual time of the job that each class served last.
     turns: [Duration; Class::ALL.len()],
     floors: Floors,
+    /// The opening that was last found to be the oldest, and the seconds that such openings are owed.
+    oldest_opening: (Option<JobId>, f64),
     users: BTreeMap<String, usize>,
     /// When each user's half of the node will have paid for their openings, as in a leaky bucket.
     paid_at: Vec<Duration>,
@@ -91,6 +100,7 @@ impl<E> RunQueue<E> {
             waiting: Default::default(),
             turns: Default::default(),
             floors: Floors::default(),
+            oldest_opening: (None, 0.0),
             users: BTreeMap::new(),
             paid_at: Vec::new(),
             now: Duration::ZERO,
@@ -189,9 +199,9 @@ impl<E> RunQueue<E> {
 
     /// Whether a work item of `job`, which is running in `class`, keeps a cheaper job's opening waiting.
     pub fn is_outranked(&self, job: JobId, class: Class) -> bool {
-        let own_cost = self.jobs.get(&job).filter(|_| class == Class::Opening).map(|it| it.opening_key(self.now));
+        let own_cost = self.jobs.get(&job).filter(|_| class == Class::Opening).map(JobEntry::rank);
         let first = self.waiting[Class::Opening as usize].iter().find(|&&(_, other, _)| other != job);
-        first.is_some_and(|(key, ..)| own_cost.is_none_or(|own_cost| (key.cost, key.turn) < (own_cost.cost, own_cost.turn)))
+        first.is_some_and(|(key, ..)| own_cost.is_none_or(|own_cost| key.cost < own_cost))
     }
 
     /// Records time that one of a job's work items has taken. A long item should be charged as it goes.
@@ -207,6 +217,9 @@ impl<E> RunQueue<E> {
         let Some((user, is_queued)) = charged else { return };
         if class == Class::Opening {
             self.paid_at[user] = (self.paid_at[user].max(self.now - time) + 2 * time).min(self.now + 4 * USER_BURST);
+            let (oldest, owed_s) = &mut self.oldest_opening;
+            *owed_s += time.as_secs_f64() * (crate::knob("OLD", 50) as f64 / 100.0 - f64::from(*oldest == Some(job)));
+            *owed_s = owed_s.clamp(-OLD_OPENING_BALANCE_MAX_S, OLD_OPENING_BALANCE_MAX_S);
         }
         let (sample, weight) = (f64::from(is_queued && class.is_for_answers()), time.div_duration_f64(RECENT));
         self.queued_refresh_share += (sample - self.queued_refresh_share) * weight.min(1.0);
@@ -249,7 +262,22 @@ impl<E> RunQueue<E> {
         self.floors.choose(|class| !self.waiting[class as usize].is_empty())
     }
 
+    /// The oldest opening, if it is owed time and no cheap job waits for its first estimate.
+    fn owed_old_opening(&mut self) -> Option<JobId> {
+        let openings = self.waiting[Class::Opening as usize].iter().filter(|&&(.., user)| !self.is_overdrawn(user));
+        let is_first_waiting = openings.clone().next()?.0.cost < FIRST_ESTIMATE_RANKS;
+        let oldest = openings.min_by_key(|(key, ..)| key.arrival).map(|&(_, job, _)| job);
+        let oldest = oldest.filter(|job| self.now - self.jobs[job].arrived_at >= OLD_OPENING_AGE);
+        self.oldest_opening.0 = oldest;
+        oldest.filter(|_| !is_first_waiting && self.oldest_opening.1 > 0.0)
+    }
+
     fn next_of(&mut self, class: Class) -> Option<WorkItem<E>> {
+        if class == Class::Opening
+            && let Some(job) = self.owed_old_opening()
+        {
+            return self.dispatch(job, class);
+        }
         let waiting = &self.waiting[class as usize];
         let is_within_share = |user: usize| class != Class::Opening || !self.is_overdrawn(user);
         let least_overdrawn = || waiting.iter().min_by_key(|&&(.., user)| self.paid_at[user]);
@@ -271,7 +299,7 @@ impl<E> RunQueue<E> {
     fn update<T>(&mut self, job: JobId, change: impl FnOnce(&mut JobEntry<E>) -> T) -> Option<T> {
         let entry = self.jobs.get_mut(&job)?;
         let outcome = change(entry);
-        let places = entry.find_places(&self.turns, self.now);
+        let places = entry.find_places(&self.turns);
         for (old, new) in std::mem::replace(&mut entry.places, places).into_iter().zip(places) {
             if old != new {
                 old.inspect(|&(class, key)| _ = self.waiting[class as usize].remove(&(key, job, entry.user)));
