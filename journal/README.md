@@ -89,6 +89,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 171 [A deeper sample](171-a-deeper-sample.md)
 - 172 [Intervals for values of several groups](172-replicates.md)
 - 173 [Minima and maxima, and what has no interval yet](173-what-has-no-interval-yet.md)
+- 240 [Candidates for extreme rows, spread over all reducers](240-spreading-the-candidates.md)
 
 ## Streams and windows
 
@@ -103,6 +104,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 105 [A stream of old records waits as long as they were old](105-a-pause-is-not-an-end.md)
 - 106 [Unknown keys go in a hidden column, which a table has only for a query that names it](106-keys-that-are-not-columns.md)
 - 107 [A topic's history is surveyed first, and windows' numbers are reserved ahead](107-what-a-stream-must-remember.md)
+- 280 [Alerts that fire: empty windows, earlier windows and local days](280-alerts.md)
 
 ## Stores and operations
 
@@ -144,6 +146,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 192 [Estimates for dashboards](192-estimates-for-dashboards.md)
 - 193 [The page for a working day](193-the-page-for-a-working-day.md)
 - 194 [What the interfaces cost](194-what-the-interfaces-cost.md)
+- 260 [Views and saved tables](260-views-and-saved-tables.md)
 
 ## Tests and audits
 

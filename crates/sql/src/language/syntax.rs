@@ -41,7 +41,7 @@ pub(crate) struct Syntax {
     pub window_call: Option<WindowCall>,
 }
 
-/// Parses `sql`, which must be a single query that is small enough to be planned safely.
+/// Parses `sql`, which must be a single query with its [views](super::views), and small enough to be planned safely.
 pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
     text_limits::check_text(sql)?;
     let mut tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
@@ -52,11 +52,10 @@ pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Q
     let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
     text_limits::check_tree(&statements)?;
     let mut statements = statements.into_iter();
-    match (statements.next(), statements.next()) {
-        (Some(ast::Statement::Query(query)), None) => Ok(query),
-        (None, _) => Err(Error::refusal("The query is empty; write a SELECT")),
-        (Some(_), None) => Err(Error::refusal(ONLY_QUERIES)),
-        (Some(_), Some(next)) => Err(Error::refusal_at(next.span(), "Send one statement at a time")),
+    match statements.next() {
+        Some(ast::Statement::Query(query)) => super::views::inline(query, statements),
+        Some(_) => Err(Error::refusal(ONLY_QUERIES)),
+        None => Err(Error::refusal("The query is empty; write a SELECT")),
     }
 }
 
@@ -201,7 +200,8 @@ impl VisitorMut for Normalizer {
         match using::named_join_into_subquery(factor).and_then(|()| windows::replace(factor)) {
             // All calls become one table, so even a call that nothing reads would choose the windows.
             Ok(Some(call)) if self.window_call.as_ref().is_some_and(|earlier| *earlier != call) => {
-                let why = "A query can read its windows only once; make a query for each TUMBLE or HOP";
+                let why = "Not supported: a join or a union of two streams, or of two kinds of window. A query can read its \
+                           windows only once; make a query for each TUMBLE or HOP, with --name, and join their tables";
                 return ControlFlow::Break(Error::refusal_at(factor.span(), why));
             }
             Ok(call) => self.window_call = call.or(self.window_call.take()),
