@@ -195,14 +195,8 @@ def test_a_job_whose_stages_take_4_s_is_refreshed_every_10(folder, stage_s):
         assert max(client.waits()[1:]) <= REFRESH_S, client.waits()
 
 
-#: It cannot be strict, since a faster machine keeps both promises.
-LATE_UNDER_FULL_LOAD = pytest.mark.xfail(
-    reason="journal/bugs/jobs-answers-are-late-under-80-analysts.md", raises=AssertionError, strict=False
-)
-
-
 @pytest.mark.measured(heavy=True)
-@pytest.mark.parametrize("analysts", [pytest.param(80, marks=LATE_UNDER_FULL_LOAD), 0], ids=["80 analysts", "control"])
+@pytest.mark.parametrize("analysts", [80, 0], ids=["80 analysts", "control"])
 def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts):
     """Sixteen nodes share four cores, with no fault. An answer costs a heavy job 0.3 s, so there is time for all."""
     firstlight = Firstlight()
@@ -267,3 +261,20 @@ def test_a_continuous_query_that_has_fallen_behind_catches_up_beside_other_users
         query = {"stream": "s", "window": "1s", "since": "start", "mapper": "sleep 0.3; cat", "reducer": "wc -l"}
         with CommandClient(cluster.firstlight, "mapreduce", reducers=1, cluster=cluster.urls, **query) as client:
             assert client.next(50, ["window"]), "no window in 50 s"
+
+
+def test_a_continuous_program_that_is_behind_runs_three_mappers_at_once_on_one_thread(folder):
+    """Its mappers only wait, as they do for a core on a busy machine. One at a time they would take 24 s."""
+    running, counts = folder / "running", folder / "counts"
+    running.mkdir()
+    (folder / "nodes").mkdir()
+    mapper = f"mark=$(mktemp -p {running}); ls {running} | wc -l >> {counts}; sleep 0.8; rm $mark; cat"
+    with running_cluster(Firstlight(), folder / "nodes", nodes=1, threads=1, memory="1GiB") as cluster:
+        create_stream(cluster, lateness="0s")
+        for number in range(30):
+            cluster.api.json("POST", "/v1/streams/s/records", line(number))
+            wait_until(lambda sent=number + 1: stored(cluster.api) == sent, "the record is a chunk of its own")
+        query = {"stream": "s", "window": "1s", "since": "start", "mapper": mapper, "reducer": "wc -l"}
+        with CommandClient(cluster.firstlight, "mapreduce", reducers=1, cluster=cluster.urls, **query) as client:
+            assert client.next(50, ["window"]), "no window in 50 s"
+    assert max(map(int, counts.read_text().split())) == 3

@@ -1,15 +1,12 @@
 """The short form of the fault test: every kind of fault once, under load. `make chaos` is the long form."""
 
 import os
-import re
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from faults.chaos import checks
-from faults.chaos.record import Record
 from support.cluster import STORES
 
 # Each run keeps several cores busy, and limits how long its jobs may take, so it needs cores that no other test uses.
@@ -23,7 +20,6 @@ AT_A_STREAM = {
     "partitions": ("etcd", [*(f"partition_{role}" for role in [*ROLES, "sequencer_from_brokers"]), "kill_coordinator"]),
     "brokers": ("etcd", ["kill_broker", "pause_broker", "kill_all_brokers", "restart_beside_a_deposed_broker"]),
 }
-FAILED_BY_AN_EARLY_END = {"ends_as_it_should", "nothing_hangs_or_crashes", "faults_struck", "faults_struck_queries"}
 
 
 def assert_every_promise_holds(store: str, folder: Path, *arguments: str) -> None:
@@ -52,27 +48,10 @@ def test_every_promise_holds_while_a_streams_sample_follows_it(tmp_path):
     assert_every_promise_holds(store, tmp_path, "--stream", "--samples", "--kinds", *kinds, "kill_coordinator")
 
 
-def only_the_program_was_late(folder: Path) -> bool:
-    """Whether the run gave up on the continuous program, with no crash and no failed job."""
-    record = Record.load(folder / "record.json.gz")
-    endings = {problem for request in record.requests for problem in checks.ends_as_it_should(request, record)}
-    hangs = [it for it in checks.nothing_hangs_or_crashes(record) if not it.endswith("is still running")]
-    return endings <= {"it did not end"} and len(hangs) == 1 and "until the watcher of program" in hangs[0]
-
-
-def test_every_promise_holds_while_columns_come_from_the_cache(tmp_path, capfd):
+def test_every_promise_holds_while_columns_come_from_the_cache(tmp_path):
     """Tables, samples and a stream's table are all read through it, and change while it holds their columns."""
     kinds = ["kill_mapper", "kill_reducer", "kill_coordinator", "pause_reducer", "kill_ingest_node", "kill_all"]
-    try:
-        assert_every_promise_holds("embedded", tmp_path, "--cached", "--stream", "--samples", "--kinds", *kinds)
-    except AssertionError:
-        verdict = capfd.readouterr().out
-        print(verdict)
-        # A mark would excuse wrong answers too, and a strict one would fail on a machine that keeps up.
-        failed_checks = set(re.findall(r"^  (\w+): [\d,]+ problems", verdict, re.MULTILINE))
-        if failed_checks and failed_checks <= FAILED_BY_AN_EARLY_END and only_the_program_was_late(tmp_path):
-            pytest.xfail("journal/bugs/windows-costly-program-falls-behind.md")
-        raise
+    assert_every_promise_holds("embedded", tmp_path, "--cached", "--stream", "--samples", "--kinds", *kinds)
 
 
 @pytest.mark.parametrize("share", AT_A_STREAM)

@@ -174,6 +174,7 @@ impl Node {
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
         if settings.has_room_for_extra_threads() {
             pool.start_extra_threads().context("cannot start the compute threads")?;
+            hosting.pool.allow_catch_up_threads();
         }
 
         // Nothing can fail from here on, so no background task outlives a start that failed.

@@ -5,6 +5,7 @@
 //! other computation, written as a future, so that it holds no thread while it waits for the network between steps. An
 //! item that runs for too long is [preempted](preemption).
 
+mod catch_up;
 mod extra_threads;
 mod pool;
 mod preemption;

@@ -61,6 +61,8 @@ pub(super) struct PoolState {
     /// When a compute thread last looked for a work item. A long gap means that all of them are in long items.
     pub(super) last_dispatch: Instant,
     pub(super) wants_extra_threads: bool,
+    /// How many more [catch-up threads](super::catch_up) may be started.
+    pub(super) catch_up_threads_left: usize,
     pub(super) stopped: bool,
 }
 
@@ -79,6 +81,7 @@ impl Pool {
             busy_time: BusyTime::new(),
             last_dispatch: Instant::now(),
             wants_extra_threads: false,
+            catch_up_threads_left: 0,
             stopped: false,
         };
         let pool = Pool(Arc::new(PoolShared {
@@ -216,6 +219,9 @@ impl Pool {
     pub(crate) fn set_demand(&self, job: JobId, demand: Demand) {
         let mut state = self.0.state.lock();
         state.queue.set_demand(job, demand);
+        if demand.has_backlog() {
+            self.help_catch_up(&mut state);
+        }
         let wants_relief = state.wants_extra_threads && demand.chunk == Some(Class::Opening);
         drop(state);
         if demand.chunk.is_some() && self.0.work_arrived.notify_all() == 0 && wants_relief {

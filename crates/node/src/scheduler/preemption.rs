@@ -7,7 +7,7 @@
 //!
 //! A task that waits for a service leaves the pool in the same way, but at once, and holds no permit until it goes on.
 //!
-//! Invariant: a node computes on no more threads than it was given, unless the pool has stalled. That exception
+//! Invariant: preemption adds no thread that computes, unless the pool has stalled. That exception
 //! resolves a priority inversion: the pool's threads may all be blocked on a lock that a preempted task holds, and then
 //! none would ever grant it a permit. So while no thread starts a work item, preempted tasks run without permits.
 

@@ -15,7 +15,7 @@ use super::writer::StateWriter;
 use crate::health::peers::Peers;
 use crate::{JobSpec, JobState, Need, Phase, REFRESH_MAX, Time};
 
-/// A job opens only while its first useful answer would take no longer than this, with the cluster to itself,
+/// A job opens only while the rest of the way to a useful answer would take no longer than this, with the cluster to itself,
 const OPENING_COST_MAX: Duration = Duration::from_secs(2);
 /// and for no longer than this. Under overload, the costliest openings so join the queue.
 const OPENING_AGE_MAX: Duration = REFRESH_MAX.saturating_mul(2);
@@ -133,7 +133,9 @@ impl Admission {
         if self.progress.0 != forecast.chunks_mapped || state.phase != Phase::Finishing {
             self.progress = (forecast.chunks_mapped, now);
         }
-        if self.opened_at.is_none() && self.may_open(now, &forecast) {
+        let (read, is_finishing) = (state.commit.cut.chunk_count(), state.phase == Phase::Finishing);
+        let work_left = forecast.time_for(u64::from(self.goal).saturating_sub(read.max(forecast.chunks_mapped)));
+        if self.opened_at.is_none() && self.may_open(now, &forecast, work_left) {
             (self.need, self.place) = (None, None);
             return Some(Phase::Opening { goal: self.goal });
         }
@@ -142,13 +144,12 @@ impl Admission {
         if is_fresh && is_busy && state.horizon.is_some() && peers.outsiders() >= LINGER_FROM_NODES {
             return None;
         }
-        let (read, is_finishing) = (state.commit.cut.chunk_count(), state.phase == Phase::Finishing);
         let state_bytes: u64 = peers.reports().map(|(_, report)| report.state_bytes).sum();
         // State grows at most in proportion to what is read.
         let at_the_end =
             state_bytes.checked_div(read).map_or(u64::MAX, |it| it.saturating_mul(self.spec.scan.len().into()));
         self.need = Some(Need {
-            work_left: forecast.time_for(u64::from(self.goal).saturating_sub(read.max(forecast.chunks_mapped))),
+            work_left,
             state_bytes: if forecast.has_large_output { at_the_end } else { 0 },
             has_begun: is_finishing || self.need.is_some_and(|need| need.has_begun),
             is_finishing,
@@ -159,11 +160,13 @@ impl Admission {
         self.place.map(|place| if place == 0 || state.commit.complete { Phase::Finishing } else { Phase::Queued })
     }
 
-    fn may_open(&self, now: Time, forecast: &Forecast) -> bool {
+    fn may_open(&self, now: Time, forecast: &Forecast, work_left: Duration) -> bool {
         let awaits_first_estimate = self.verdict.is_none() && !self.spec.blocking;
         // Most of what a large exact answer costs comes after its chunks, where no forecast from them can see it.
-        let is_large_and_exact = forecast.has_large_output && self.goal >= self.spec.scan.len();
-        let is_cheap = !is_large_and_exact && forecast.time_for(self.goal.into()) <= OPENING_COST_MAX;
+        // But an imprecise estimate is often usable well short of its goal.
+        let is_narrowing = self.spec.has_intervals && matches!(self.verdict, Some(Verdict::Imprecise { .. }));
+        let is_large_and_exact = forecast.has_large_output && self.goal >= self.spec.scan.len() && !is_narrowing;
+        let is_cheap = !is_large_and_exact && work_left <= OPENING_COST_MAX;
         awaits_first_estimate || is_cheap && now - self.started < OPENING_AGE_MAX
     }
 }

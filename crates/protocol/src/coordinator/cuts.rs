@@ -55,6 +55,8 @@ pub(super) struct CutAdvancer {
     end: Cut,
     started: Time,
     last_answered: Time,
+    /// Whether the job is continuous, and its last answer was slow to come. The records of all that time are then waiting.
+    is_lagging: bool,
     refresh: RefreshTimer,
     waiting: OfferWait,
     urging: Urging,
@@ -89,6 +91,7 @@ impl CutAdvancer {
             end: frontier.unwrap_or_else(|| spec.scan.end()),
             started: now,
             last_answered: now,
+            is_lagging: false,
             refresh: RefreshTimer::new(now, spec.every),
             waiting: OfferWait::default(),
             urging: Urging::new(now),
@@ -119,6 +122,7 @@ impl CutAdvancer {
         after_recovery: bool,
     ) {
         self.unrecorded = Some(verdict);
+        self.is_lagging = self.spec.continuous.is_some() && now - self.last_answered > self.spec.every + STARVED_AFTER;
         self.last_answered = now;
         self.urging.on_answered(now, after_recovery);
         // The first answer also waited for the constant stages, which are not run again.
@@ -137,7 +141,8 @@ impl CutAdvancer {
             return Duration::ZERO;
         }
         let waited = (now - self.last_answered).saturating_sub(self.spec.every.saturating_sub(STARVED_AFTER));
-        if is_behind || self.urging.follows_a_recovery() { waited.max(PLANNED_GAP) } else { waited }
+        let is_behind = is_behind || self.is_lagging || self.urging.follows_a_recovery();
+        if is_behind { waited.max(PLANNED_GAP) } else { waited }
     }
 
     /// Whether the next answer has waited for its levels as long as it may.

@@ -312,7 +312,8 @@ impl Coordinator {
     fn send_assignments(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
         let state = self.writer.state();
         self.ramp_up.enlist(state, &mut self.peers);
-        let is_behind = self.recovery.is_under_way() || self.windows.is_behind(state);
+        let has_backlog = state.window_progress.as_ref().is_some_and(|progress| progress.target_frontier.is_behind);
+        let is_behind = has_backlog || self.recovery.is_under_way();
         self.announcer.announce(now, state, self.cuts.waited(now, is_behind), &mut self.peers, actions);
     }
 

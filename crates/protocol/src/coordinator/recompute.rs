@@ -90,8 +90,15 @@ impl Recomputes {
             let unmapped = peers.map_task_report(task).map_or(task.todo.len(), |report| report.unmapped.into());
             task.is_recompute() && unmapped > task.todo.len().div_ceil(2)
         };
-        if writer.state().map_tasks.iter().any(has_barely_begun) {
-            writer.edit().map_tasks.retain(|task| !has_barely_begun(task));
+        let tasks = writer.state().map_tasks.iter();
+        let survivors = BTreeSet::from_iter(tasks.filter(|task| has_barely_begun(task)).map(|task| task.node));
+        if survivors.is_empty() {
+            return;
+        }
+        writer.edit().map_tasks.retain(|task| !has_barely_begun(task));
+        // The survivors were given every job's reducers, so they are left out.
+        if self.stragglers.is_empty() {
+            self.stragglers = survivors;
         }
     }
 

@@ -19,9 +19,6 @@ const SPACING_PER_EFFORT: u32 = 4;
 /// The limit on that spacing.
 const SPACING_MAX: Duration = Duration::from_secs(5);
 
-/// A job whose last cut's windows took this long to make is behind, though it may have mapped every record.
-const BEHIND_FROM_EFFORT: Duration = Duration::from_secs(2);
-
 /// Publishes the windows that the node has saved, and keeps the cut supplied with a target frontier.
 #[derive(Default)]
 pub(super) struct WindowPublisher {
@@ -47,12 +44,6 @@ impl WindowPublisher {
 
     pub(super) fn on_emitted(&mut self, emitted: EmittedWindows) {
         self.emitted = Some(emitted);
-    }
-
-    /// Whether the job is continuous, and has a backlog of records or of windows.
-    pub(super) fn is_behind(&self, state: &JobState) -> bool {
-        let has_backlog = state.window_progress.as_ref().is_some_and(|progress| progress.target_frontier.is_behind);
-        has_backlog || self.last_effort >= BEHIND_FROM_EFFORT
     }
 
     /// Publishes the windows that were just saved, which completes the answer. Returns how long the answer took.

@@ -78,6 +78,11 @@ impl Demand {
             is_unwatched: false,
         }
     }
+
+    /// Whether the job is continuous and behind, and its next chunk could start.
+    pub fn has_backlog(&self) -> bool {
+        self.chunk == Some(Class::Continuous) && self.urgency == Urgency::Overdue
+    }
 }
 
 /// A job's place within one class, lowest first.

@@ -197,6 +197,14 @@ impl<E> RunQueue<E> {
         })
     }
 
+    /// The next chunk of a continuous job that is behind.
+    pub fn next_of_backlog(&mut self) -> Option<WorkItem<E>> {
+        let is_fit = |entry: &JobEntry<E>| entry.demand.has_backlog() && entry.waiting_items == 0;
+        let (job, _) = self.jobs_in(Class::Continuous).find(|(_, entry)| is_fit(entry))?;
+        self.update(job, |entry| entry.running_items += 1)?;
+        Some(WorkItem::Job { job, class: Class::Continuous, task: None })
+    }
+
     /// Whether a work item of `job`, which is running in `class`, keeps a cheaper job's opening waiting.
     pub fn is_outranked(&self, job: JobId, class: Class) -> bool {
         let own_cost = self.jobs.get(&job).filter(|_| class == Class::Opening).map(JobEntry::rank);

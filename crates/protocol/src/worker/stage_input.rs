@@ -52,8 +52,8 @@ struct InputRequest {
     /// When the request was last sent, or will next be.
     at: Time,
     is_in_flight: bool,
-    /// Since when every attempt has failed, and how long the first of those took.
-    failing_since: Option<(Time, Duration)>,
+    /// Since when every attempt has failed.
+    failing_since: Option<Time>,
 }
 
 impl<D: Clone> StageInput<D> {
@@ -78,7 +78,7 @@ impl<D: Clone> StageInput<D> {
         self.is_stale = true;
         let asked_at = self.requests.get(&from).map_or(now, |ask| ask.at);
         if let Some(ask) = self.requests.get_mut(&from) {
-            let failing_since = matches!(pulled, Pulled::Lost).then(|| ask.failing_since.unwrap_or((now, now.saturating_sub(asked_at))));
+            let failing_since = matches!(pulled, Pulled::Lost).then(|| ask.failing_since.unwrap_or(now));
             let at = if failing_since.is_some() { now + RETRY_PAUSE } else { now };
             *ask = InputRequest { at, is_in_flight: false, failing_since };
         }
@@ -139,9 +139,8 @@ impl<D: Clone> StageInput<D> {
         let median = self.times.get((self.times.len() + self.requests.len()) / 2);
         self.awaited(reduce_tasks).filter_map(move |task| {
             let ask = self.requests.get(&task.node)?;
-            // A call fails only after a silence, for all of which the link was down already.
-            let failing_for = ask.failing_since.map(|(since, took)| now - since + took.min(timeouts.silence));
-            let failing = failing_for.and_then(|time| Stall::after(time, timeouts.unreachable, task, true));
+            let failing =
+                ask.failing_since.and_then(|since| Stall::after(now - since, timeouts.unreachable, task, true));
             failing.or_else(|| {
                 let timeout =
                     timeouts.for_straggler(*median.filter(|_| ask.is_in_flight)?, task.backoff_exponent() + 1);
