@@ -48,6 +48,9 @@ const STAGED_ESTIMATE_GRACE: Duration = Duration::from_secs(1);
 /// dead node's chunks have been mapped elsewhere, and so have a straggler's, so the cause is a chunk that is slow anywhere.
 const HELD_BACK_MAX: Duration = Duration::from_secs(6);
 
+/// A first estimate is promised later than a refresh, so this much of the wait for it is not counted.
+const FIRST_ESTIMATE_GRACE: Duration = Duration::from_secs(6);
+
 /// Decides when to make the next cut, and makes it.
 pub(super) struct CutAdvancer {
     spec: Arc<JobSpec>,
@@ -140,7 +143,9 @@ impl CutAdvancer {
         if self.spec.blocking {
             return Duration::ZERO;
         }
-        let waited = (now - self.last_answered).saturating_sub(self.spec.every.saturating_sub(STARVED_AFTER));
+        let is_first = self.last_answered == self.started && self.spec.continuous.is_none();
+        let allowed = if is_first { FIRST_ESTIMATE_GRACE } else { self.spec.every.saturating_sub(STARVED_AFTER) };
+        let waited = (now - self.last_answered).saturating_sub(allowed);
         let is_behind = is_behind || self.is_lagging || self.urging.follows_a_recovery();
         if is_behind { waited.max(PLANNED_GAP) } else { waited }
     }

@@ -83,7 +83,9 @@ impl Recomputes {
     /// When twice as many nodes could share the recomputes, as after a restart of most, the parts that are less than half
     /// mapped are divided again. This blames no node, and so needs no evidence that one is slow rather than busy.
     fn withdraw_for_new_nodes(&mut self, writer: &mut StateWriter, peers: &Peers, trusted: &[NodeId]) {
-        if self.divided_among == 0 || self.candidates(trusted).len() < 2 * self.divided_among {
+        // A part that has been late before may hold a very large block, which must not start again and again.
+        let is_first_division = self.divided_among > 0 && self.backoff_exponent == 0;
+        if !is_first_division || self.candidates(trusted).len() < 2 * self.divided_among {
             return;
         }
         let has_barely_begun = |task: &MapTask| {

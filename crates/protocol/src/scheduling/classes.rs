@@ -42,13 +42,14 @@ impl Class {
     };
 
     /// The share of a busy node that the class gets even while earlier classes have work.
-    pub const fn floor(self) -> f64 {
+    pub fn floor(self) -> f64 {
         match self {
-            Class::Overdue => 0.25,
+            Class::Overdue => crate::knob("OVF", 35) as f64 / 100.0,
+            Class::Opening => 0.30,
             Class::Continuous | Class::Finishing => 0.20,
             Class::Refresh | Class::Upkeep => 0.15,
             Class::Background => 0.03,
-            Class::Opening | Class::Spare => 0.0,
+            Class::Spare => 0.0,
         }
     }
 
@@ -67,9 +68,11 @@ impl Floors {
         self.0[class as usize] > 0.0
     }
 
-    /// The first class with work that is owed time, or else the first with work.
+    /// Of the classes with work, the one that is owed most for its floor, or else the first. So floors that add up to more
+    /// than the node all shrink.
     pub(super) fn choose(&self, has_work: impl Fn(Class) -> bool) -> Option<Class> {
-        Class::ALL.into_iter().filter(|&class| has_work(class)).min_by_key(|&class| !self.is_owed(class))
+        let lag_s = |class: Class| if self.is_owed(class) { self.0[class as usize] / class.floor() } else { 0.0 };
+        Class::ALL.into_iter().filter(|&class| has_work(class)).min_by(|&a, &b| lag_s(b).total_cmp(&lag_s(a)))
     }
 
     pub(super) fn charge(&mut self, charged: Class, time: Duration) {

@@ -226,7 +226,7 @@ impl<E> RunQueue<E> {
         if class == Class::Opening {
             self.paid_at[user] = (self.paid_at[user].max(self.now - time) + 2 * time).min(self.now + 4 * USER_BURST);
             let (oldest, owed_s) = &mut self.oldest_opening;
-            *owed_s += time.as_secs_f64() * (crate::knob("OLD", 50) as f64 / 100.0 - f64::from(*oldest == Some(job)));
+            *owed_s += time.as_secs_f64() * (0.5 - f64::from(*oldest == Some(job)));
             *owed_s = owed_s.clamp(-OLD_OPENING_BALANCE_MAX_S, OLD_OPENING_BALANCE_MAX_S);
         }
         let (sample, weight) = (f64::from(is_queued && class.is_for_answers()), time.div_duration_f64(RECENT));

@@ -59,6 +59,25 @@ fn opening_takes_all_but_the_floors() {
 }
 
 #[test]
+fn floors_that_add_up_to_more_than_the_node_starve_no_class() {
+    let overdue = Demand { awaited: AwaitedMapping::Next, urgency: Urgency::Overdue, ..mapping(Continuous) };
+    let jobs = [mapping(Opening), mapping(Finishing), mapping(Upkeep), refreshing(), overdue].map(|it| ("ann", it));
+    let shares = shares(&mut busy_with(&jobs), 20_000);
+    assert!(matches!(shares, [18..=30, 12..=20, 9..=15, 9..=15, 35..=55]), "{shares:?}");
+}
+
+#[test]
+fn a_first_estimate_goes_before_cheaper_later_ones_and_those_share_with_the_oldest() {
+    let later = |forecast_ms| ("ann", Demand { has_estimate: true, ..opening(forecast_ms, 1) });
+    assert_eq!(shares(&mut busy_with(&[later(0), ("ann", opening(60, 1))]), 50), [0, 100]);
+
+    let jobs = [(1_000_000, "ann"), (2_000_000, "bob"), (0, "cy")].map(|(ms, user)| (user, later(ms).1));
+    let mut queue = busy_with(&jobs);
+    assert_eq!(shares(&mut queue, 400), [0, 0, 100]);
+    assert!(matches!(shares(&mut queue, 1000), [48..=53, 0, 47..=52]));
+}
+
+#[test]
 fn long_work_items_buy_no_more_than_the_floor() {
     let mut queue = busy_with(&[("ann", mapping(Opening)), ("bob", mapping(Finishing))]);
     assert_eq!(shares_costing(&mut queue, 100_000, |job| [CHUNK, 50 * CHUNK][job]), [80, 20]);
@@ -86,12 +105,12 @@ fn a_flood_of_cheap_openings_leaves_half_to_another_user() {
 }
 
 #[test]
-fn refreshes_take_15_percent_however_many_they_are_and_one_that_is_overdue_has_25_more() {
+fn refreshes_take_15_percent_however_many_they_are_and_one_that_is_overdue_has_35_more() {
     let mut jobs = [[("ann", mapping(Finishing))].as_slice(), &[("bob", refreshing()); 500]].concat();
     assert_eq!(shares(&mut busy_with(&jobs[..2]), 10_000), [85, 15]);
     assert_eq!(shares(&mut busy_with(&jobs), 60_000), [85, 15]);
     jobs[1].1 = Demand { urgency: Urgency::Overdue, waiting_since: CHUNK, ..refreshing() };
-    assert_eq!(shares(&mut busy_with(&jobs), 5000), [60, 25, 15]);
+    assert_eq!(shares(&mut busy_with(&jobs), 5000), [50, 35, 15]);
 }
 
 #[test]
@@ -104,9 +123,9 @@ fn the_refresh_that_clients_have_waited_for_longest_goes_first() {
 fn a_continuous_query_that_is_behind_takes_what_the_refreshes_leave_for_as_long_as_it_is() {
     let behind = Demand { awaited: AwaitedMapping::Next, urgency: Urgency::Overdue, ..mapping(Continuous) };
     let mut queue = busy_with(&[("ann", mapping(Opening)), ("bob", behind), ("cy", Demand::of_tasks(Spare))]);
-    assert_eq!(shares(&mut queue, 60_000), [40, 60, 0]);
+    assert_eq!(shares(&mut queue, 60_000), [30, 70, 0]);
     queue.set_demand(JobId(2), Demand { waiting_since: Duration::MAX, ..refreshing() });
-    assert_eq!(shares(&mut queue, 10_000), [40, 45, 15]);
+    assert_eq!(shares(&mut queue, 10_000), [30, 55, 15]);
 }
 
 #[test]
