@@ -328,8 +328,10 @@ impl CutAdvancer {
         let mut asked = self.waiting.asked.take().map(|(_, asked)| asked).unwrap_or_default();
         let mut tasks: Vec<&MapTask> = state.unspeculated().filter(|task| awaited.contains(&task.id)).collect();
         let unsent = |task: &MapTask| peers.map_task_report(task).map_or(0, |report| report.unsent);
-        // Those that were asked before and did not offer go last.
-        tasks.sort_by_cached_key(|task| (asked.contains(&task.id), Reverse(unsent(task))));
+        // Those that were asked before and did not offer go last. A starved node goes after the rest too: it may soon be
+        // left, and a rebuild would have to map its committed chunks again.
+        let is_starved = |task: &MapTask| peers.health().is_starved(task.node);
+        tasks.sort_by_cached_key(|task| (asked.contains(&task.id), is_starved(task), Reverse(unsent(task))));
         let senders = if has_large_output { tasks.len().div_ceil(LARGE_OUTPUT_SENDS_ONE_IN) } else { tasks.len() };
         tasks.truncate(senders.min(SENDERS_MAX));
         asked.extend(tasks.iter().map(|task| task.id));

@@ -40,7 +40,7 @@ impl Recomputes {
         recovery: &mut Recovery,
         trusted: &[NodeId],
     ) {
-        self.withdraw_for_new_nodes(writer, peers, trusted);
+        self.withdraw_for_new_nodes(now, writer, peers, trusted);
         self.withdraw_late(now, writer, peers, trusted);
         let state = writer.state();
         let reported = peers.reports().flat_map(|(_, report)| &report.rebuilds);
@@ -80,17 +80,19 @@ impl Recomputes {
         if others.is_empty() { trusted.to_vec() } else { others }
     }
 
-    /// When twice as many nodes could share the recomputes, as after a restart of most, the parts that are less than half
+    /// When twice as many nodes could share the recomputes, as after a restart of most, long parts that are less than half
     /// mapped are divided again. This blames no node, and so needs no evidence that one is slow rather than busy.
-    fn withdraw_for_new_nodes(&mut self, writer: &mut StateWriter, peers: &Peers, trusted: &[NodeId]) {
+    fn withdraw_for_new_nodes(&mut self, now: Time, writer: &mut StateWriter, peers: &Peers, trusted: &[NodeId]) {
         // A part that has been late before may hold a very large block, which must not start again and again.
         let is_first_division = self.divided_among > 0 && self.backoff_exponent == 0;
         if !is_first_division || self.candidates(trusted).len() < 2 * self.divided_among {
             return;
         }
+        let Some(per_chunk) = peers.median_chunk_time(now) else { return };
         let has_barely_begun = |task: &MapTask| {
             let unmapped = peers.map_task_report(task).map_or(task.todo.len(), |report| report.unmapped.into());
-            task.is_recompute() && unmapped > task.todo.len().div_ceil(2)
+            let is_long = per_chunk * unmapped as u32 > peers.health().timeouts().straggler;
+            task.is_recompute() && is_long && unmapped > task.todo.len().div_ceil(2)
         };
         let tasks = writer.state().map_tasks.iter();
         let survivors = BTreeSet::from_iter(tasks.filter(|task| has_barely_begun(task)).map(|task| task.node));
