@@ -79,15 +79,14 @@ pub(super) struct JobAnswer {
 }
 
 impl JobAnswer {
-    /// Submits a query. With `until_error`, the job stops at the first estimate that is that tight.
+    /// Submits a query. With `until_error` among its options, the job stops at the first estimate that is that tight.
     pub(super) async fn start(
         runner: JobRunner,
         user: String,
         bound: Bound,
-        until_error: Option<Fraction>,
+        options: Options,
         described: Vec<Field>,
     ) -> Result<JobAnswer> {
-        let options = Options { until_error, ..Options::default() };
         let submission = Submission { sql: Some(bound.sql.clone()), options, ..Submission::default() };
         // Dropping a submit halfway could leave a job that nobody knows of. So the submit runs to its end in a task of
         // its own, and if nobody is waiting by then, dropping its `JobAnswer` cancels the job.
@@ -187,7 +186,8 @@ impl JobAnswer {
     /// Replaces the job, which has ended, by another for the same query.
     async fn restart(&mut self, until_error: Option<Fraction>) -> Result<()> {
         let (runner, user, bound) = (self.runner.clone(), self.user.clone(), self.bound.clone());
-        let next = JobAnswer::start(runner, user, bound, until_error, self.described.clone()).await?;
+        let options = Options { until_error, time_zone: self.job.plan().options.time_zone, ..Options::default() };
+        let next = JobAnswer::start(runner, user, bound, options, self.described.clone()).await?;
         let mut ended = std::mem::replace(self, next);
         self.resubmits = ended.resubmits;
         // This spares the ended job a cancel when it is dropped.

@@ -8,9 +8,11 @@ mod heavy;
 mod opening;
 mod overload;
 mod regressions;
+mod sinks;
 mod stages;
 mod starvation;
 mod turnover;
+mod upgrades;
 mod windows;
 
 use std::time::Duration;

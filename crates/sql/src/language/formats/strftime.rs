@@ -1,7 +1,6 @@
 //! The specifiers of DuckDB's `strftime`, such as `%Y-%m-%d %H:%M`.
 
-use super::items;
-use super::items::{Case, Field, Item, Length, Name};
+use super::items::{Case, Field, Item, Length, Name, OffsetStyle};
 
 pub(super) const ADVICE: &str = "It takes DuckDB's specifiers, such as '%Y-%m-%d %H:%M:%S', and %% for a percent sign";
 
@@ -48,9 +47,9 @@ fn items_of(specifier: &str) -> Option<Vec<Item>> {
         "g" => Item::Fraction(3),
         "f" => Item::Fraction(6),
         "n" => Item::Fraction(9),
-        "Z" => Item::Zone(Case::Upper),
+        "Z" => Item::Zone(Case::Usual),
         "%" => Item::Text('%'),
-        "z" => return Some(items::text("+00")),
+        "z" => Item::Offset(OffsetStyle::Shortest),
         "c" => return compile("%x %X").ok(),
         "x" | "F" => return compile("%Y-%m-%d").ok(),
         "X" | "T" => return compile("%H:%M:%S").ok(),
