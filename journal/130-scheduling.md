@@ -61,4 +61,3 @@ stream of short jobs could keep all those paused. This was found by reading. The
 - Exact answers on unequal nodes wait for their stragglers.
 - On 1,000 simulated nodes, lookups and the longest refresh were far too slow. That was not traced.
 - At twice the capacity the slowest openings still wait over 20 s, and [the 80 analysts](bugs/jobs-answers-are-late-under-80-analysts.md) can still be late.
-- The command and the Rust client retry a 429 within 300 ms, whatever its `Retry-After`.

@@ -40,6 +40,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 210 [What a wide opening waits for](210-what-a-wide-opening-waits-for.md)
 - 211 [Planning and stopping in a rush](211-planning-and-stopping-in-a-rush.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
+- 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
 
 ## SQL, state and programs
 

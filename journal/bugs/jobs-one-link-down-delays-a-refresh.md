@@ -15,6 +15,6 @@ two nodes dies at that moment instead, the gap is 8.0 to 8.8 s.
 **Cause.** By reading, a reducer counts as unreachable only once its sends or pulls have failed for 4 s
 (`Timeouts::unreachable`). That is all the time that the refresh timer leaves for a fault, so none remains for the recovery.
 
-**Tried.** Nothing. A shorter wait would need measuring under load, since it risks needless moves.
+**Tried.** Counting a pull's first silence toward the 4 s, which left the gap at 11.1 s. A shorter wait would need measuring under load, since it risks needless moves.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # When most nodes restart, a rebuild stays on a busy survivor after they are back, so a refresh can take far over 10 s
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tenth auditor
@@ -17,7 +17,7 @@ leaves out time in the queue and gives a busy node an allowance, so that load al
 reducers are ever evened out. [The rule for a job's last maps](jobs-last-maps-wait-for-a-busy-node.md) does not apply during a
 rebuild. That the audit's waits had this cause is inferred from the nodes' logs, which do not show where a recompute runs.
 
-**Tried.** Nothing. Dividing a recompute again whenever there are far more nodes than it was divided among should mend it. That
-throws work away, and would need measuring while nodes come back one after another.
+**Fix.** Once twice as many nodes could share a recompute, its long parts that are less than half mapped are divided again, without the survivors.
+With the survivor's fifth left to it, the gap was still 66.6 s. Dividing short parts too made a huge block start again, in a seed of `seeds.rs`.
 
-**Cost.** None.
+**Cost.** Up to half of a part is mapped once more. It was measured only in the simulator.

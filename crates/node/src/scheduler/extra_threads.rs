@@ -5,7 +5,7 @@
 //! So the *shuffle thread* runs tasks. It never maps a chunk.
 //!
 //! Some steps, such as one large sort, take seconds and cannot be preempted. So the *relief thread* runs cheap openings
-//! beside them, and the kernel shares out the core.
+//! and overdue answers beside them, and the kernel shares out the core.
 
 use std::time::Duration;
 

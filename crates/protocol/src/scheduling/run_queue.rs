@@ -188,12 +188,18 @@ impl<E> RunQueue<E> {
         })
     }
 
-    /// The work of a cheap job that is opening and has no thread, or a quick task.
+    /// A quick task, or the work of a job that has no thread: a cheap one that is opening, or one whose answer is overdue.
     pub fn next_for_relief(&mut self) -> Option<WorkItem<E>> {
         self.next_quick().or_else(|| {
-            let is_fit = |entry: &JobEntry<E>| entry.running_items == 0 && entry.cost() < RELIEF_COST_MAX;
-            let (job, _) = self.jobs_in(Class::Opening).find(|(_, entry)| is_fit(entry))?;
-            self.dispatch(job, Class::Opening)
+            let is_fit = |class, entry: &JobEntry<E>| match class {
+                Class::Opening => entry.cost() < RELIEF_COST_MAX,
+                _ => entry.demand.class != Class::Continuous,
+            };
+            let first_in = |class| {
+                Some((self.jobs_in(class).find(|(_, it)| it.running_items == 0 && is_fit(class, it))?.0, class))
+            };
+            let (job, class) = [Class::Opening, Class::Overdue].into_iter().find_map(first_in)?;
+            self.dispatch(job, class)
         })
     }
 

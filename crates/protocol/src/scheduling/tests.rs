@@ -178,10 +178,14 @@ fn a_job_whose_threads_all_wait_for_a_service_runs_only_brief_tasks() {
 }
 
 #[test]
-fn relief_is_only_for_a_cheap_opening_that_has_no_thread() {
+fn relief_is_only_for_a_cheap_opening_or_an_overdue_answer_that_has_no_thread() {
     let mut queue = busy_with::<()>(&[("ann", mapping(Finishing)), ("bob", opening(900, 1)), ("cy", opening(0, 1))]);
     assert!(matches!(queue.next_for_relief(), Some(WorkItem::Job { job: JobId(2), .. })));
     assert!(queue.next_for_relief().is_none());
+    queue.set_demand(JobId(1), refreshing());
+    assert!(queue.next_for_relief().is_none());
+    queue.set_demand(JobId(1), Demand { urgency: Urgency::Overdue, ..refreshing() });
+    assert!(matches!(queue.next_for_relief(), Some(WorkItem::Job { job: JobId(1), class: Overdue, .. })));
 }
 
 #[test]
