@@ -19,6 +19,9 @@ The audit that found three late refreshes around two faults has not been repeate
 
 The floors can now add up to more than the node. So openings have one too, and the class that is owed most for its floor goes first.
 
+The new timing made one story of the simulator wait 18 s, as [another change once had](143-the-end-of-a-wide-scan.md). A heavy reducer's node turned slow, and a parcel that it had
+already offered was committed just before the node was left. The rebuild then had to map those 240 chunks again. Asking such a node last did not help. A refresh now leaves its large parcels out.
+
 ## The order of openings
 
 All runs had four nodes on four cores, 60 million rows and seed 201, on a machine of 32 cores that ran only these, side by side. The builds had no link-time optimisation.

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::Cut;
+use firstlight_model::{Cut, NodeId};
 
 use super::action::{CoordinatorAction, Verdict};
 use super::answer::AnswerState;
@@ -180,7 +180,9 @@ impl CutAdvancer {
         if !(is_answered || self.may_abandon_estimate(now, state, answer)) || state.commit.complete {
             return None;
         }
-        let (due, ahead): (Vec<&MapTask>, Vec<&MapTask>) = state.advancing().partition(|task| ramp_up.is_due(task));
+        let put_off = nodes_put_off(state, peers, ramp_up);
+        let (due, ahead): (Vec<&MapTask>, Vec<&MapTask>) =
+            state.advancing().partition(|task| ramp_up.is_due(task) && !put_off.contains(&task.node));
         let chunks_offered = |tasks: &[&MapTask]| -> u64 {
             tasks.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| offer.label.len()).sum()
         };
@@ -247,7 +249,8 @@ impl CutAdvancer {
             return None;
         }
         let would_skip_estimates = reaches_end && state.commit.seq == 0 && !self.spec.blocking;
-        Some(if would_skip_estimates { Parcels::First } else { Parcels::Due })
+        let takes_all = reaches_end && !put_off.is_empty();
+        Some(if would_skip_estimates { Parcels::First } else if takes_all { Parcels::All } else { Parcels::Due })
     }
 
     /// Extends the cut by the offered parcels that continue it. Returns whether there were any.
@@ -261,7 +264,9 @@ impl CutAdvancer {
     ) -> bool {
         let state = writer.edit_deferred();
         let limit = if which == Parcels::First { 1 } else { usize::MAX };
-        let tasks = state.advancing().filter(|task| which == Parcels::All || ramp_up.is_due(task));
+        let put_off = nodes_put_off(state, peers, ramp_up);
+        let is_due = |task: &MapTask| ramp_up.is_due(task) && !put_off.contains(&task.node);
+        let tasks = state.advancing().filter(|task| which == Parcels::All || is_due(task));
         let mut offers: BTreeMap<MapTaskId, &[Offer]> =
             tasks.map(|task| (task.id, offers_of(task, state, peers))).collect();
         let mut parcels = Vec::new();
@@ -328,10 +333,8 @@ impl CutAdvancer {
         let mut asked = self.waiting.asked.take().map(|(_, asked)| asked).unwrap_or_default();
         let mut tasks: Vec<&MapTask> = state.unspeculated().filter(|task| awaited.contains(&task.id)).collect();
         let unsent = |task: &MapTask| peers.map_task_report(task).map_or(0, |report| report.unsent);
-        // Those that were asked before and did not offer go last. A starved node goes after the rest too: it may soon be
-        // left, and a rebuild would have to map its committed chunks again.
-        let is_starved = |task: &MapTask| peers.health().is_starved(task.node);
-        tasks.sort_by_cached_key(|task| (asked.contains(&task.id), is_starved(task), Reverse(unsent(task))));
+        // Those that were asked before and did not offer go last.
+        tasks.sort_by_cached_key(|task| (asked.contains(&task.id), Reverse(unsent(task))));
         let senders = if has_large_output { tasks.len().div_ceil(LARGE_OUTPUT_SENDS_ONE_IN) } else { tasks.len() };
         tasks.truncate(senders.min(SENDERS_MAX));
         asked.extend(tasks.iter().map(|task| task.id));
@@ -350,6 +353,19 @@ impl CutAdvancer {
         let timeout = (now - self.started).min(self.spec.every) / 4;
         now >= *self.waiting.timeout_at.get_or_insert(now + timeout)
     }
+}
+
+/// The starved nodes whose large parcels a refresh leaves out, so long as other nodes map. Such a node is about to lose
+/// its reducers, and their rebuild would have to map again what it had committed.
+fn nodes_put_off(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> BTreeSet<NodeId> {
+    if ramp_up.is_under_way() || state.window_progress.is_some() || state.commit.seq == 0 {
+        return BTreeSet::new();
+    }
+    let is_put_off = |&node: &NodeId| {
+        peers.health().is_starved(node) && peers.report(node).is_some_and(|it| it.has_large_output && !it.lacks_room)
+    };
+    let nodes = BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node).filter(is_put_off));
+    if state.unspeculated().any(|task| !nodes.contains(&task.node)) { nodes } else { BTreeSet::new() }
 }
 
 fn mapping_lacks_room(state: &JobState, peers: &Peers) -> bool {
