@@ -66,7 +66,19 @@ Even there, refreshes took 8 to 11% of the time, and none took over 9 s.
 
 ## The 80 analysts on four cores
 
-@EIGHTY@
+With an overdue floor of 25%, the test's heavy jobs waited 10.1 s, in one run. First estimates then counted as overdue after 6 s too, though they are promised in 20.
+They now have 6 s of grace. Each row below is two runs, five side by side on 32 cores.
+
+| Overdue floor; from | Slowest first estimate, s | Longest refresh, s |
+| --- | --- | --- |
+| **35%; 6 s** | 14.2, 12.8 | 7.3, 9.2 |
+| 35%; 4.5 s | 12.6, 11.3 | 7.5, 8.3 |
+| 35%; 3 s | 11.7, 12.1 | 6.8, 7.4 |
+| 55%; 6 s | 12.5, 11.8 | 7.6, 8.2 |
+| 55%; 4.5 s | **none in 55**, 11.7 | 8.0, 7.6 |
+
+An earlier start leaves more margin, but would make every refresh in a long queue overdue, and so undo the cap of 15%. **In one run, at least one job never had an estimate.** That run kept
+no events or logs, and the cause is unknown, so [the bug](bugs/jobs-answers-are-late-under-80-analysts.md) stays open.
 
 ## What is left
 

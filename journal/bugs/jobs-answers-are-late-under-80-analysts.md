@@ -20,4 +20,5 @@ That the machine's speed decides is inferred.
 other work shared (a load average of about 50 to 75). It passed once. In the other runs 5 and 3 jobs of 84 were late, and the first of them waited 10.2 and
 12.4 s for a refresh. It has not run on cores of its own. Its limits and load are unchanged, and it is still an expected failure, which is not strict.
 
-A queued job is urged 5 s after its last answer, however long its answers take. The next step is to urge a slow one sooner.
+Then [refreshes were scheduled by how long clients have waited](../220-how-long-clients-have-waited.md). On cores of their own, ten runs with five settings had no refresh over 9.2 s.
+But in one of them a job had no estimate after 55 s. The next step is to repeat the test until that recurs, and to read that client's error and its nodes' logs.

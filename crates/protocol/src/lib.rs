@@ -84,11 +84,3 @@ pub use worker::{
     AwaitedMapping, BlockedOn, ChunkOutcome, ChunkWork, Delivery, FetchSource, Gathered, MapPriority, Piece, Pulled,
     StageResult, Worker, WorkerAction,
 };
-
-/// EXPERIMENT
-pub fn knob(name: &str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("KNOB_")?.to_owned(), v.parse().ok()?))).collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

@@ -42,9 +42,9 @@ impl Class {
     };
 
     /// The share of a busy node that the class gets even while earlier classes have work.
-    pub fn floor(self) -> f64 {
+    pub const fn floor(self) -> f64 {
         match self {
-            Class::Overdue => crate::knob("OVF", 35) as f64 / 100.0,
+            Class::Overdue => 0.35,
             Class::Opening => 0.30,
             Class::Continuous | Class::Finishing => 0.20,
             Class::Refresh | Class::Upkeep => 0.15,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{AwaitedMapping, MapPriority, Worker};
-use crate::spec::STARVED_AFTER;
+use crate::spec::{PLANNED_GAP, STARVED_AFTER};
 use crate::{Assignment, Class, Demand, Phase, Time, Urgency};
 
 /// The wait for a job's next answer, carried forward by this node's clock from the latest assignment.
@@ -69,7 +69,7 @@ impl<D: Clone> Worker<D> {
         // A wide job's mappers are not told of each answer, and most answers do not wait for them.
         let is_on_the_way =
             assignment.commit.is_some() || assignment.phase == Phase::Queued || awaited != AwaitedMapping::Nothing;
-        if waited >= Duration::from_millis(crate::knob("OVAT", 6000)) && is_on_the_way && !assignment.is_unwatched {
+        if waited >= PLANNED_GAP && is_on_the_way && !assignment.is_unwatched {
             Urgency::Overdue
         } else if waited >= STARVED_AFTER || matches!(class, Class::Background | Class::Continuous) {
             Urgency::Due
