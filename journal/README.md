@@ -57,10 +57,14 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 101 [Values as people write them](101-values-as-people-write-them.md)
 - 102 [One rule for a CSV header](102-one-rule-for-a-header.md)
 - 104 [Editions of SQL](104-editions-of-sql.md)
+- 251 [One binder](251-one-binder.md)
 - 109 [Watching users' commands](109-watching-users-commands.md)
 - 151 [The packed cache](151-the-packed-cache.md)
 - 152 [A node near its budget](152-a-node-near-its-budget.md)
 - 160 [Large state for less CPU](160-large-state-for-less.md)
+- 230 [What early answers add to a scan, and the scan's kernels](230-what-early-answers-add.md)
+- 231 [Large state: ranks in place of sorting](231-ranks-in-place-of-sorting.md)
+- 232 [The allocator's cache misses and page faults](232-the-allocators-misses.md)
 
 ## Estimates, and the wait for one
 
@@ -93,6 +97,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 172 [Intervals for values of several groups](172-replicates.md)
 - 173 [Minima and maxima, and what has no interval yet](173-what-has-no-interval-yet.md)
 - 240 [Candidates for extreme rows, spread over all reducers](240-spreading-the-candidates.md)
+- 241 [Samples of ids, beside the sample of rows](241-samples-of-ids.md)
+- 242 [The blocks that an id is in](242-lists-of-blocks.md)
+- 243 [Joined aggregates](243-joined-aggregates.md)
+- 244 [The neediest blocks first](244-the-neediest-blocks-first.md)
 
 ## Streams and windows
 
@@ -107,6 +115,11 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 105 [A stream of old records waits as long as they were old](105-a-pause-is-not-an-end.md)
 - 106 [Unknown keys go in a hidden column, which a table has only for a query that names it](106-keys-that-are-not-columns.md)
 - 107 [A topic's history is surveyed first, and windows' numbers are reserved ahead](107-what-a-stream-must-remember.md)
+- 270 [A stream changes by revisions, and each decision names its own](270-revisions-of-a-stream.md)
+- 271 [Retention drops whole parts, by when they were stored](271-retention.md)
+- 272 [Real messages: numbers as times, nested JSON, and Avro by way of JSON](272-real-messages.md)
+- 273 [Resuming a stream that has halted](273-resuming.md)
+- 274 [OAuth for Kafka without libcurl, and the group that needs no rights](274-kafka-logins.md)
 - 280 [Alerts that fire: empty windows, earlier windows and local days](280-alerts.md)
 - 281 [Sinks are readers with a cursor](281-sinks.md)
 - 282 [Two builds in one cluster, and never in one job](282-rolling-upgrades.md)

@@ -21,4 +21,4 @@ other work shared (a load average of about 50 to 75). It passed once. In the oth
 12.4 s for a refresh. It has not run on cores of its own. Its limits and load are unchanged, and it is still an expected failure, which is not strict.
 
 Then [refreshes were scheduled by how long clients have waited](../220-how-long-clients-have-waited.md). On cores of their own, ten runs with five settings had no refresh over 9.2 s.
-But in one of them a job had no estimate after 55 s. The next step is to repeat the test until that recurs, and to read that client's error and its nodes' logs.
+But in one of them a job had no estimate after 55 s. The test does not retry a submit, so one refusal would look like that. The next step is to repeat the test until that recurs, and to read that client's error and its nodes' logs.

@@ -106,7 +106,7 @@ def test_it_is_valid_and_has_just_the_routes_and_roles_of_the_router(cluster):
             assert allowed[0] == (operation.get("security", [{"token": []}])[0]["token"] or ROLES)[0], (method, path)
 
     guide = (Path(__file__).parents[2] / "docs/api.md").read_text()
-    listed = {(method.lower(), path) for method, path in re.findall(r"`(GET|POST|PUT|DELETE) (/[\w/.]+)", guide)}
+    listed = {(method.lower(), path) for method, path in re.findall(r"`(GET|POST|PUT|PATCH|DELETE) (/[\w/.]+)", guide)}
     in_capitals = {(how, re.sub(r"{(\w+)}", lambda it: it[1].upper(), path)) for how, path in operations(description)}
     assert listed == in_capitals
 
@@ -162,6 +162,8 @@ def test_every_request_and_every_kind_of_event_fits_it(cluster, endless_tables, 
     stream = ask("get", "/v1/streams/{name}", name="scans")
     ask("put", "/v1/streams/{name}/recovery/{id}", name="scans", id=stream["id"])
     ask("get", "/v1/streams/{name}/columns", name="scans")
+    ask("patch", "/v1/streams/{name}", {"add_columns": "bay INTEGER", "retention": "30days"}, name="scans")
+    assert ask("post", "/v1/streams/{name}/resumption", name="scans") == {"lost": []}
     hook = {"webhook": f"{cluster.api.url}/healthz"}
     ask("post", "/v1/destinations", hook)
     ask("put", "/v1/sinks/{name}", {"query": job, "to": hook, "after": 1, "only_with_rows": True}, name="out")

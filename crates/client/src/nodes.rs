@@ -283,10 +283,11 @@ impl NodePool {
             // Fail over immediately within a round of the nodes, and back off between rounds.
             let round_is_over = failures % (known - in_flight.len()) == 0
                 || (was_interrupted && interruptions % BUSY_NODES_BEFORE_PAUSE == 0);
-            next_attempt = Instant::now() + match round_is_over {
-                true => jittered_delay() + std::mem::take(&mut asked_pause),
-                false => Duration::ZERO,
-            };
+            next_attempt = Instant::now()
+                + match round_is_over {
+                    true => jittered_delay() + std::mem::take(&mut asked_pause),
+                    false => Duration::ZERO,
+                };
         }
         let silent = in_flight.first().map(|node| format!("{} did not reply", name(node)));
         Err(Error::Unavailable(silent.or(last_error).unwrap_or_default()))
@@ -340,7 +341,9 @@ impl NodePool {
     ) -> Result<T, Error> {
         self.try_node(parse_url(url)?, request, &read).await.map_err(|miss| match miss {
             AttemptError::Refused(error) => error,
-            AttemptError::Unreachable(why) | AttemptError::Interrupted(why) | AttemptError::Overloaded(why, _) => Error::Unavailable(why),
+            AttemptError::Unreachable(why) | AttemptError::Interrupted(why) | AttemptError::Overloaded(why, _) => {
+                Error::Unavailable(why)
+            }
         })
     }
 

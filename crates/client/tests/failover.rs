@@ -142,7 +142,10 @@ async fn an_overloaded_node_is_left_alone_for_as_long_as_it_asks_but_another_is_
 
     // A wait for this would outlast the submit's deadline.
     let overloaded = node([ScriptedReply::Overloaded("18446744073709551615")], &[]).await;
-    assert_eq!(seen(submit(&[&overloaded, &node([answer()], &[]).await])).await, [(Kind::Started, 0), (Kind::Final, 1)]);
+    assert_eq!(
+        seen(submit(&[&overloaded, &node([answer()], &[]).await])).await,
+        [(Kind::Started, 0), (Kind::Final, 1)]
+    );
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use chrono::{DateTime, Utc};
 use humantime_serde::re::humantime;
 use serde::{Deserialize, Serialize};
 
-use crate::stream::StreamId;
+use crate::stream::{Revision, StreamId};
 use crate::wall_clock::WallClock;
 use crate::{Cut, JobId, stored};
 
@@ -143,6 +143,9 @@ pub struct Continuous {
     pub name: String,
     /// The stream's id, which tells it from a later stream of the same name.
     pub stream: StreamId,
+    /// The revision of the stream whose columns the job was planned over. It never sees one that is added later.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub revision: Revision,
     /// The job's windows.
     pub windowing: Windowing,
     /// The first window, and the chunks that it and all later ones can do without.
@@ -165,7 +168,7 @@ pub struct Continuous {
 /// How far a continuous job is to read, and what that will complete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TargetFrontier {
-    /// The cut to reach.
+    /// The cut to reach. It has more maps than the last if the stream has gained partitions.
     pub end: Cut,
     /// No later chunk adds to a window before this one.
     pub first_open: WindowId,

@@ -60,7 +60,7 @@ mod takeover;
 mod window_progress;
 mod worker;
 
-pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict, lanes_held_by};
+pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict, lanes_backed_by, lanes_held_by};
 pub use follower::{Failover, Floor, Reconnect};
 pub use health::{
     CpuShare, Detector, Findings, Health, HealthMessage, Liveness, NodeVerdict, Reason, Remedy, TICK, Timeouts,
@@ -71,8 +71,8 @@ pub use job_state::{
 };
 pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Stall, Task, TaskFailure};
 pub use scheduling::{
-    Class, ClusterView, Demand, Need, Phase, Priority, RunQueue, Ticket, Urgency, Waitlist, WaitlistAction, WaitlistMessage,
-    WorkItem,
+    Class, ClusterView, Demand, Need, Phase, Priority, RunQueue, Ticket, Urgency, Waitlist, WaitlistAction,
+    WaitlistMessage, WorkItem,
 };
 pub use sequencer::{NextStep, Probe, Sequencer};
 pub use sink::SinkStep;
