@@ -6,8 +6,8 @@
 | Wrong answers | 197 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 109 | 27 |
-| **All** | 413 | 28 |
+| Other broken promises | 108 | 28 |
+| **All** | 412 | 29 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -386,7 +386,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
-| [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | fixed | new |
+| [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | **open** | new |
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
