@@ -20,6 +20,7 @@ def main() -> int:
     parser.add_argument("--nested", action="store_true", help="try the planner, with subqueries and reused names")
     parser.add_argument("--unions", action="store_true", help="try the planner, with unions of unlike branches")
     parser.add_argument("--rewritten", action="store_true", help="try ordered aggregates, pivots, JSON and time zones")
+    parser.add_argument("--skips", action="store_true", help="try skipping blocks by times, subqueries and joins")
     parser.add_argument("--cached", action="store_true", help="give the nodes enough memory for a cache of columns")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)
@@ -33,7 +34,7 @@ def main() -> int:
     ):
         for seed in range(arguments.first, arguments.first + arguments.seeds):
             folder = Path(arguments.keep or scratch, str(seed))
-            kinds = arguments.nested, arguments.unions, arguments.rewritten
+            kinds = arguments.nested, arguments.unions, arguments.rewritten, arguments.skips
             for outcome in run_seed(cluster, folder, seed, arguments.queries, *kinds):
                 verdicts[outcome.verdict] += 1
                 if outcome.verdict in arguments.show:

@@ -64,14 +64,16 @@ def run_seed(
     nested: bool = False,
     unions: bool = False,
     rewritten: bool = False,
+    skips: bool = False,
 ) -> Iterator[Outcome]:
     """`nested` and `unions` pick queries that test the planner. Each is sent to two nodes, which plan it afresh.
-    `rewritten` picks the forms of `rewritten.py`, in a time zone that depends on the seed."""
+    `rewritten` picks the forms of `rewritten.py`, in a time zone that depends on the seed.
+    So does `skips`, of `skipping.py`."""
     tables = write_tables(folder, seed)
     # Tables this small need a dense sample for it to matter. One seed in four leaves them with none.
     cluster.add_sampled_tables(tables, SHARES[seed % len(SHARES)], seed)
     oracle, zone = ValueOracle(tables), ZONES[seed % len(ZONES)]
-    if rewritten:
+    if rewritten or skips:
         oracle.db.execute(f"SET TimeZone = '{zone}'")
     for number in range(queries):
         rng = Random(f"query {seed} {number}")
@@ -83,8 +85,8 @@ def run_seed(
             verdicts = [_judge(node.api, oracle, sql, options) for node in rng.sample(cluster.nodes, 2)]
             yield Outcome(sql=sql, options=options, **max(verdicts, key=lambda it: VERDICTS.index(it["verdict"])))
             continue
-        if rewritten:
-            sql, options = expand(rng, "rewritten"), options | {"time_zone": zone}
+        if rewritten or skips:
+            sql, options = expand(rng, "skipping" if skips else "rewritten"), options | {"time_zone": zone}
         elif rng.random() < 0.3:
             sql, options = expand(rng, "estimated"), options | {"receipt": True, "every": "10ms"}
         else:

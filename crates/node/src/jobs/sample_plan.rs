@@ -81,6 +81,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, pilot: &
         freshness: Default::default(),
         statement: None,
         change: None,
+        constants: Vec::new(),
         continuous: None,
     }
 }

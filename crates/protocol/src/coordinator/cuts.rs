@@ -51,6 +51,10 @@ const HELD_BACK_MAX: Duration = Duration::from_secs(6);
 /// A first estimate is promised later than a refresh, so this much of the wait for it is not counted.
 const FIRST_ESTIMATE_GRACE: Duration = Duration::from_secs(6);
 
+/// A wide opening waits this long for its levels to be whole, before it makes a refresh of part of them. Such an estimate is
+/// no better than the last, and the cut that would be better must wait until it is answered.
+const WIDE_LEVEL_WAIT: Duration = Duration::from_secs(3);
+
 /// Decides when to make the next cut, and makes it.
 pub(super) struct CutAdvancer {
     spec: Arc<JobSpec>,
@@ -216,7 +220,8 @@ impl CutAdvancer {
 
         let has_large_output = peers.reports().any(|(_, report)| report.has_large_output);
         let is_queued = state.phase == Phase::Queued;
-        let is_due = self.refresh.is_due(now) && (!is_queued || self.urging.is_due(now, state));
+        let is_level_awaited = is_wide_opening(state, peers, ramp_up) && now - self.last_answered < WIDE_LEVEL_WAIT;
+        let is_due = self.refresh.is_due(now) && !is_level_awaited && (!is_queued || self.urging.is_due(now, state));
         let has_too_little = offered == 0 || !lacking.is_empty();
         let wants_more = is_due && !reaches_end && !self.spec.blocking;
         if wants_more && has_too_little {
@@ -307,9 +312,8 @@ impl CutAdvancer {
         let cut = writer.state().commit.cut.clone();
         let has_lost = |task: &MapTask| task.todo.spans().iter().any(|span| span.start != cut.prefix(span.map));
         // A wide opening races nodes that are only briefly late. Leaving one would move its reducers and its cached blocks.
-        let is_wide_opening =
-            ramp_up.is_in_sample() && peers.is_wide() && matches!(writer.state().phase, Phase::Opening { .. });
-        if self.spec.continuous.is_some() || writer.state().horizon.is_some() && !is_wide_opening {
+        let is_forgiven = is_wide_opening(writer.state(), peers, ramp_up);
+        if self.spec.continuous.is_some() || writer.state().horizon.is_some() && !is_forgiven {
             // Otherwise the next target frontier's chunks, or the next level's, would go to the same straggler, and be late again.
             for task in writer.state().map_tasks.iter().filter(|task| task.is_speculated() && has_lost(task)) {
                 peers.exclude(now, task.node, Reason::SlowMapping);
@@ -375,6 +379,10 @@ fn nodes_put_off(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> BTreeSet<
     };
     let nodes = BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node).filter(is_put_off));
     if state.unspeculated().any(|task| !nodes.contains(&task.node)) { nodes } else { BTreeSet::new() }
+}
+
+fn is_wide_opening(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> bool {
+    matches!(state.phase, Phase::Opening { .. }) && ramp_up.is_in_sample() && peers.is_wide()
 }
 
 fn mapping_lacks_room(state: &JobState, peers: &Peers) -> bool {
