@@ -16,6 +16,7 @@ WAIT_CPU_S = 1
 TRIAL_CPU_S = 60
 
 
+@pytest.mark.measured
 # It cannot be strict, since some runs never meet the long step.
 @pytest.mark.xfail(
     reason="journal/bugs/jobs-large-distinct-count-keeps-its-thread.md",

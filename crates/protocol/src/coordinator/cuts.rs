@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::Cut;
+use firstlight_model::{Cut, NodeId};
 
 use super::action::{CoordinatorAction, Verdict};
 use super::answer::AnswerState;
@@ -28,7 +28,7 @@ use super::refresh::RefreshTimer;
 use super::urging::Urging;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
-use crate::spec::{REPORT_PERIOD, SENDERS_MAX};
+use crate::spec::{PLANNED_GAP, REPORT_PERIOD, SENDERS_MAX, STARVED_AFTER};
 use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, Phase, Reason, ReduceTask, Time};
 
 /// When map output is large, one map task in this many sends for each refresh.
@@ -48,6 +48,9 @@ const STAGED_ESTIMATE_GRACE: Duration = Duration::from_secs(1);
 /// dead node's chunks have been mapped elsewhere, and so have a straggler's, so the cause is a chunk that is slow anywhere.
 const HELD_BACK_MAX: Duration = Duration::from_secs(6);
 
+/// A first estimate is promised later than a refresh, so this much of the wait for it is not counted.
+const FIRST_ESTIMATE_GRACE: Duration = Duration::from_secs(6);
+
 /// A wide opening waits this long for its levels to be whole, before it makes a refresh of part of them. Such an estimate is
 /// no better than the last, and the cut that would be better must wait until it is answered.
 const WIDE_LEVEL_WAIT: Duration = Duration::from_secs(3);
@@ -59,6 +62,8 @@ pub(super) struct CutAdvancer {
     end: Cut,
     started: Time,
     last_answered: Time,
+    /// Whether the job is continuous, and its last answer was slow to come. The records of all that time are then waiting.
+    is_lagging: bool,
     refresh: RefreshTimer,
     waiting: OfferWait,
     urging: Urging,
@@ -93,9 +98,10 @@ impl CutAdvancer {
             end: frontier.unwrap_or_else(|| spec.scan.end()),
             started: now,
             last_answered: now,
+            is_lagging: false,
             refresh: RefreshTimer::new(now, spec.every),
             waiting: OfferWait::default(),
-            urging: Urging::new(now, false),
+            urging: Urging::new(now),
             unrecorded: None,
             spec,
         }
@@ -123,11 +129,29 @@ impl CutAdvancer {
         after_recovery: bool,
     ) {
         self.unrecorded = Some(verdict);
+        self.is_lagging = self.spec.continuous.is_some() && now - self.last_answered > self.spec.every + STARVED_AFTER;
         self.last_answered = now;
-        self.urging = Urging::new(now, after_recovery);
+        self.urging.on_answered(now, after_recovery);
         // The first answer also waited for the constant stages, which are not run again.
         let pauses = self.spec.runs_stages_at(commit) && commit.seq > 1;
         self.refresh.on_answered(now, effort, after_recovery, pauses);
+    }
+
+    pub(super) fn on_place(&mut self, place: u32) {
+        self.urging.on_place(place);
+    }
+
+    /// How long clients have waited for the next answer, less any longer period that they asked for. A job that
+    /// `is_behind`, as in a recovery, has used up its planned gap.
+    pub(super) fn waited(&self, now: Time, is_behind: bool) -> Duration {
+        if self.spec.blocking {
+            return Duration::ZERO;
+        }
+        let is_first = self.last_answered == self.started && self.spec.continuous.is_none();
+        let allowed = if is_first { FIRST_ESTIMATE_GRACE } else { self.spec.every.saturating_sub(STARVED_AFTER) };
+        let waited = (now - self.last_answered).saturating_sub(allowed);
+        let is_behind = is_behind || self.is_lagging || self.urging.follows_a_recovery();
+        if is_behind { waited.max(PLANNED_GAP) } else { waited }
     }
 
     /// Whether the next answer has waited for its levels as long as it may.
@@ -160,7 +184,9 @@ impl CutAdvancer {
         if !(is_answered || self.may_abandon_estimate(now, state, answer)) || state.commit.complete {
             return None;
         }
-        let (due, ahead): (Vec<&MapTask>, Vec<&MapTask>) = state.advancing().partition(|task| ramp_up.is_due(task));
+        let put_off = nodes_put_off(state, peers, ramp_up);
+        let (due, ahead): (Vec<&MapTask>, Vec<&MapTask>) =
+            state.advancing().partition(|task| ramp_up.is_due(task) && !put_off.contains(&task.node));
         let chunks_offered = |tasks: &[&MapTask]| -> u64 {
             tasks.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| offer.label.len()).sum()
         };
@@ -228,7 +254,14 @@ impl CutAdvancer {
             return None;
         }
         let would_skip_estimates = reaches_end && state.commit.seq == 0 && !self.spec.blocking;
-        Some(if would_skip_estimates { Parcels::First } else { Parcels::Due })
+        let takes_all = reaches_end && !put_off.is_empty();
+        Some(if would_skip_estimates {
+            Parcels::First
+        } else if takes_all {
+            Parcels::All
+        } else {
+            Parcels::Due
+        })
     }
 
     /// Extends the cut by the offered parcels that continue it. Returns whether there were any.
@@ -242,7 +275,9 @@ impl CutAdvancer {
     ) -> bool {
         let state = writer.edit_deferred();
         let limit = if which == Parcels::First { 1 } else { usize::MAX };
-        let tasks = state.advancing().filter(|task| which == Parcels::All || ramp_up.is_due(task));
+        let put_off = nodes_put_off(state, peers, ramp_up);
+        let is_due = |task: &MapTask| ramp_up.is_due(task) && !put_off.contains(&task.node);
+        let tasks = state.advancing().filter(|task| which == Parcels::All || is_due(task));
         let mut offers: BTreeMap<MapTaskId, &[Offer]> =
             tasks.map(|task| (task.id, offers_of(task, state, peers))).collect();
         let mut parcels = Vec::new();
@@ -331,6 +366,19 @@ impl CutAdvancer {
         let timeout = (now - self.started).min(self.spec.every) / 4;
         now >= *self.waiting.timeout_at.get_or_insert(now + timeout)
     }
+}
+
+/// The starved nodes whose large parcels a refresh leaves out, so long as other nodes map. Such a node is about to lose
+/// its reducers, and their rebuild would have to map again what it had committed.
+fn nodes_put_off(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> BTreeSet<NodeId> {
+    if ramp_up.is_under_way() || state.window_progress.is_some() || state.commit.seq == 0 {
+        return BTreeSet::new();
+    }
+    let is_put_off = |&node: &NodeId| {
+        peers.health().is_starved(node) && peers.report(node).is_some_and(|it| it.has_large_output && !it.lacks_room)
+    };
+    let nodes = BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node).filter(is_put_off));
+    if state.unspeculated().any(|task| !nodes.contains(&task.node)) { nodes } else { BTreeSet::new() }
 }
 
 fn is_wide_opening(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> bool {
