@@ -47,3 +47,11 @@ The coordinator widens the cut with zeros when it takes such a frontier. Labels 
 
 Offsets for `--from` are found once, at creation, and stored with the end that each partition then had. Offsets below that end may expire unread without a halt: they are a decision
 with a loss, and a row of `NAME_rejected`. Before, a stream that began at a segment about to expire stopped for good at 426,072 of 4,090,000 records.
+
+A chunk of that history that was decided, and expired before the table had it, still halts its partition: windows may already have counted it. `stream resume` goes on from there.
+
+## Under faults
+
+The streams' audit now has an operator who alters the main stream every 5 to 25 s and adds partitions to its topic, and a stream with a retention of 20 s. It was written with sight of the code.
+On an existing topic (seed 271, 170 s, seven faults) it made nine alterations and grew from four partitions to seven. No promise was broken, over 146,649 records and 2,140 windows. That run is too short for every
+kind of fault, and no recorder resumes a stream: only tests do. The simulator takes decisions as given, so it covers new partitions, but not columns or retention.

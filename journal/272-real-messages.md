@@ -19,6 +19,17 @@ revision, and new streams start at 1.
 | Decode by the writer's schema, then cast each column | A second set of rules for types, unknown keys and rejections. |
 | **Decode by the writer's schema, write JSON, parse that** | One set of rules. It costs a second pass: see below. |
 
+One node drained a million records of six columns from one partition into its table, three times in turn, on a machine that was three times oversubscribed. The new build's node crate was not fully
+optimised, so only its two formats compare closely.
+
+| Records for each CPU-second of the node | | | |
+| --- | --- | --- | --- |
+| JSON, before this change | 448,000 | 433,000 | 474,000 |
+| JSON | 415,000 | 448,000 | 394,000 |
+| Avro | 422,000 | 373,000 | 369,000 |
+
+The second pass had been expected to halve the rate. It costs about a tenth, so decoding straight into the columns was not built.
+
 Messages are decoded 1,024 at a time, grouped by schema, as unframed datums: the framed decoder would join a truncated message to the next. A decoder cannot roll back, so a bad batch is halved
 until its bad messages stand alone. Arrow's JSON writer has no unions and writes NaN as null, so both have an encoder of ours.
 

@@ -19,4 +19,7 @@ Found while designing:
 - If a stream's own log was cut short, going on at its end would reuse offsets, and a frozen writer could then trim new records. The log is padded with empty messages instead.
 - A partition that is down when a recreated topic is accepted has not halted, and would read the new topic at its old offset. The entry says from which revision offsets are the new topic's.
 
+Its test found an older bug. If a stream's own log lost exactly the messages of its last chunks, the reader saw a log that was merely at its end, and the table's writer waited for ever, with the whole chunks before
+them uncommitted. A replay that gets nothing now asks for the log's end.
+
 Continuous queries still end at a halt. Letting them wait would publish windows that lack records, without their owners having been asked.
