@@ -82,6 +82,7 @@ pub use self::language::{
 };
 use self::language::{Environment, Query, Syntax};
 use self::operators::ScanPath;
+use self::planning::constants::Constants;
 use self::planning::{sizing, within_keys};
 pub use self::receipt::plan_receipt;
 pub use self::statement::{CatalogStatement, InnerQuery};
@@ -140,7 +141,7 @@ pub struct Planned {
 /// Like [`plan`], with all else that a submit needs to know of the query.
 pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
     let planned = Query::new(request, tables).and_then(|query| {
-        let (_, plan) = with_best_sample(request, query.clone(), tables)?;
+        let (_, plan) = with_constants(request, query.clone(), tables)?;
         let (schema, joined) = match query.window_call {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
             None => (query.schema_with_keys(), Vec::new()),
@@ -150,11 +151,19 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
     planned.map_err(|error| error.pointing_into(&request.sql))
 }
 
+/// Like [`with_best_sample`], after putting into a batch query the values that can be read for it now.
+fn with_constants(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
+    let (query, constants) = Constants::find(query)?;
+    let (query, mut plan) = with_best_sample(request, query, tables)?;
+    constants.store_in(&mut plan, tables);
+    Ok((query, plan))
+}
+
 /// Plans a query on the sample of one of its tables' ids if only that can estimate it, and otherwise on the main samples.
 /// Also returns the query, over the tables that the plan pins.
 fn with_best_sample(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
     if query.window_call.is_none() && !request.options.blocking {
-        if let Some(merged) = with_merged_aggregates(&query, &request.options)?
+        if let Some(merged) = with_merged_aggregates(&query, &request.options)
             && let (merged, mut plan) = with_best_sample(request, merged, tables)?
             && plan.scan.has_sample()
             && plan.stage_graph.is_empty()
@@ -205,7 +214,7 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 /// The form of a query that [`plan_of`] made `plan` for. Lists of values that are too long need stages, so a plan that has
 /// such lists and no stages can only be of the form that groups by the sample's key first.
 fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
-    let merged = plan.planner.merges_aggregates.then(|| with_merged_aggregates(&query, &plan.options)).transpose()?;
+    let merged = plan.planner.merges_aggregates.then(|| with_merged_aggregates(&query, &plan.options));
     let query = merged.flatten().unwrap_or(query);
     if let Some(united) = staged::with_united_aggregates(&query, &plan.options)? {
         return Ok(united);
@@ -237,6 +246,7 @@ pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     let load = if plan.stage_graph.is_empty() { program::load } else { staged::load };
     Query::of_job(sql, tables, plan)
+        .and_then(|query| Constants::restore(query, plan))
         .and_then(|query| match plan.planner.is_within_keys {
             true => execution::within_keys::load(query, plan),
             false => load(as_planned(query, plan)?, plan, result_spill),
@@ -254,7 +264,7 @@ pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windo
 pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
     Query::new(request, tables)
         .and_then(|query| {
-            let (query, plan) = with_best_sample(request, query, tables)?;
+            let (query, plan) = with_constants(request, query, tables)?;
             if plan.planner.is_within_keys {
                 explain::describe_within_keys(&query, &plan)
             } else if plan.stage_graph.is_empty() {
