@@ -53,5 +53,6 @@ A chunk of that history that was decided, and expired before the table had it, s
 ## Under faults
 
 The streams' audit now has an operator who alters the main stream every 5 to 25 s and adds partitions to its topic, and a stream with a retention of 20 s. It was written with sight of the code.
-On an existing topic (seed 271, 170 s, seven faults) it made nine alterations and grew from four partitions to seven. No promise was broken, over 146,649 records and 2,140 windows. That run is too short for every
+On an existing topic (seed 271, 170 s, seven faults) it made nine alterations and grew from four partitions to seven. No promise was broken, over 146,649 records and 2,140 windows. Nor was one on the embedded
+log (seed 272, nine faults, 16 alterations, 147,990 records, 2,424 windows). Those runs are too short for every
 kind of fault, and no recorder resumes a stream: only tests do. The simulator takes decisions as given, so it covers new partitions, but not columns or retention.

@@ -65,17 +65,17 @@ def judge_changes(record, expect) -> None:
     for it in (it for it in record["altered"] if it["status"] == 200):
         added.append(it["column"])
         columns = [column["name"] for column in it["reply"]["columns"]]
-        expect("P103 an alteration that was answered stays", set(added) <= set(columns), added, columns)
+        expect("P105 an alteration that was answered stays", set(added) <= set(columns), added, columns)
     sends = [it for it in record["side_send"] if it["stream"] == EXPIRING and it["status"] == 200]
     sent_at, timings = {id: it["began"] for it in sends for id in it["ids"]}, {}
     for table in record["expiring_table"]:
         copies = Counter(it["id"] for it in table["rows"])
         for id in (id for id in timings if sent_at.get(id, 0) > table["ended"] - RETENTION_S):
-            expect("P104 no record expires early", copies[id] == 1, id, copies[id])
-        for id in copies if table["is_last"] else ():
-            expect("P104 old records expire", sent_at.get(id, table["began"]) > table["began"] - GONE_AFTER_S, id)
+            expect("P106 no record expires early", copies[id] == 1, id, copies[id])
+        for id in (id for id, at in sent_at.items() if table["is_last"] and at < table["began"] - GONE_AFTER_S):
+            expect("P106 old records expire", id not in copies, id)
         timings |= {it["id"]: it["_timing"] for it in table["rows"]}
     for read in (it for it in record["side_windows"] if it["when"] == EXPIRING):
         copies = Counter(row["id"] for window in read["windows"] for row in window["rows"])
         for id, timing in timings.items():
-            expect("P104 retention takes nothing from a window", copies[id] == (timing == "on_time"), id, copies[id])
+            expect("P106 retention takes nothing from a window", copies[id] == (timing == "on_time"), id, copies[id])
