@@ -71,8 +71,8 @@ pub use job_state::{
 };
 pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Stall, Task, TaskFailure};
 pub use scheduling::{
-    Class, ClusterView, Demand, Need, Phase, Priority, RunQueue, Ticket, Waitlist, WaitlistAction, WaitlistMessage,
-    WorkItem,
+    Class, ClusterView, Demand, Need, Phase, Priority, RunQueue, Ticket, Urgency, Waitlist, WaitlistAction,
+    WaitlistMessage, WorkItem,
 };
 pub use sequencer::{NextStep, Probe, Sequencer};
 pub use sink::SinkStep;
