@@ -56,6 +56,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 101 [Values as people write them](101-values-as-people-write-them.md)
 - 102 [One rule for a CSV header](102-one-rule-for-a-header.md)
 - 104 [Editions of SQL](104-editions-of-sql.md)
+- 250 [Everyday SQL: ordered aggregates, forms and time zones](250-everyday-sql.md)
 - 251 [One binder](251-one-binder.md)
 - 109 [Watching users' commands](109-watching-users-commands.md)
 - 151 [The packed cache](151-the-packed-cache.md)

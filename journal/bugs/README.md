@@ -437,7 +437,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery cannot read an outer table that has the name of one of its own columns](sql-outer-table-named-like-a-column.md) | fixed | new |
 | [Pages of a sorted outer join repeat some rows and miss others, if its `ORDER BY` has ties](sql-pages-of-an-outer-join-overlap.md) | fixed | new |
 | [A sort key that computes with a qualified column is refused if an alias has that column's name](sql-qualified-sort-key-refused.md) | fixed | new |
-| [Some valid SQL is refused, such as `ROLLUP((a, b))`, a column as `lag`'s default, or `list[array_length(list)]`](sql-rare-forms-refused.md) | **open** | new |
+| [Some valid SQL is refused, such as a column as `lag`'s default, or `list[array_length(list)]`](sql-rare-forms-refused.md) | **open** | new |
 | [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
 | [If a query's planning sample takes over a second of processor time, or 256 MiB, a `LIMIT` with no `ORDER BY` can give other rows than on another run, and unordered rows another order](sql-slow-planning-sample.md) | **open** | new |
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |

@@ -1,4 +1,4 @@
-# Some valid SQL is refused, such as `ROLLUP((a, b))`, a column as `lag`'s default, or `list[array_length(list)]`
+# Some valid SQL is refused, such as a column as `lag`'s default, or `list[array_length(list)]`
 
 - **Status:** open
 - **Class:** 5
@@ -12,18 +12,16 @@
 | --- | --- |
 | `substr` with a `SMALLINT` or `TINYINT` position; `-array_length(l)`; `l[array_length(l)]` | a cast to `BIGINT` |
 | `lag(x, 1, y)` or `nth_value(x, y)`, where `y` is a column | a `CASE` on `row_number()` |
-| `lag(x IGNORE NULLS)`, and likewise in other window functions | `lag(x) IGNORE NULLS` |
 | a `QUALIFY` that reads no window function | a `WHERE` in an outer query |
-| `ROLLUP((a, b))` | `GROUPING SETS ((a, b), ())` |
 | two aggregates or window functions that differ only in brackets | one argument as a column of a subquery |
 | a nested `WITH` that reuses a name; a sorted `SELECT DISTINCT` with an alias that repeats a column of its `*` | another name |
 | a `RANGE` frame that is too narrow to hold any value of its key | a wider frame |
 | a `RANGE` offset written `1.5e-1`, or `1.` over integers | `0.15`, or `1` |
 | `median` of timestamps over a window | the median of `epoch(t)` |
-| `INTERVAL (-2) DAY` | `INTERVAL '-2' DAY` |
 | `sqrt('4')` | a cast to `DOUBLE` |
 
 **Cause.** DataFusion refuses all but the narrow frame, most of them while it builds the plan, before our own casts are added. The frame's offsets
 are [rounded inwards](sql-range-offset-rounded.md), and so cross.
 
-**Tried.** Nothing yet. Each needs its own rewrite of the syntax.
+**Tried.** Each needs its own rewrite of the syntax. `ROLLUP((a, b))`, `lag(x IGNORE NULLS)` and `INTERVAL (-2) DAY` have theirs in
+`language/forms`, and their cases have moved to `tests/sql/test_forms.py`.

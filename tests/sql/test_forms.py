@@ -16,6 +16,10 @@ def check_with_names(judge, sql: str, **options) -> None:
 
 @cases(
     fetch="SELECT id FROM t ORDER BY id DESC FETCH FIRST 3 ROWS ONLY",
+    nulls_in_the_brackets="SELECT id, lag(x IGNORE NULLS) OVER (ORDER BY id) FROM t ORDER BY id",
+    rollup_of_rows="SELECT k, x, s, grouping(x), count(*) FROM t GROUP BY ROLLUP ((k, x), s) ORDER BY ALL",
+    cube_of_rows="SELECT k, x, s, count(*) FROM t GROUP BY CUBE ((1, x), s) ORDER BY ALL",
+    negative_interval="SELECT ts + INTERVAL (-2) DAY FROM t ORDER BY id",
     fetch_one="SELECT id FROM t ORDER BY id OFFSET 2 ROWS FETCH NEXT ROW ONLY",
     from_first="FROM t WHERE x > 7 ORDER BY id",
     from_then_select="FROM t SELECT k, count(*) WHERE id > 1 GROUP BY k ORDER BY k",

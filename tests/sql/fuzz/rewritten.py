@@ -8,10 +8,10 @@ REWRITTEN = {
     "picked": """3* arg_max(<value>, @id); 2* arg_min(<value>, - @id); max_by(<value>, (<key>, @id));
         arg_max_null(<value>, @id); 2* first(<value> <total order>); last(<value> <total order>);
         any_value(<value> <total order>); 2* string_agg(<text>, '-' <total order>); string_agg(<int> <total order>);
-        string_agg(DISTINCT @s ORDER BY @s <direction>); regr_count(<finite>, <finite>); regr_avgx(<finite>, <finite>);
-        regr_sxy(<finite>, <finite>)""",
+        string_agg(DISTINCT @s ORDER BY @s <direction>); regr_count(<finite>, <finite>)""",
     "collected": "list(<value> <total order>); list(DISTINCT @k ORDER BY @k <direction>)",
-    "picking": "5* <picked> <filter>; (<collected> <filter>)[<small>]; len(<collected> <filter>); 2* <aggregate>",
+    "picking": """10* <picked> <filter>; 2* (<collected> <filter>)[<small>]; 2* len(<collected> <filter>);
+        4* <aggregate>; regr_avgx(<finite>, <finite>) <filter>; regr_sxy(<finite>, <finite>) <filter>""",
     "document": """'{"a": [' || coalesce(<int>, 0) || ', {"b": "' || coalesce(@k::VARCHAR, 'é') || '"}], "c": null}'""",
     "path": "'a'; 'c'; 'z'; 0; '$.a[0]'; '$.a[1].b'; '$.a[#-1]'; '/a/1/b'; '$'",
     "expression": """'^a'; '(a)(b)?'; '[0-9]+'; '(.)$'; 'é|(c)'; '\\w\\w'; ''""",

@@ -4,18 +4,17 @@
 //! `*` takes both the value and the place of the column from the table that is first in the alphabet.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 
 use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, OrderBy, Query, ReplaceSelectElement,
     ReplaceSelectItem, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Spanned, TableFactor,
-    TableWithJoins, VisitorMut, WildcardAdditionalOptions,
+    TableWithJoins, VisitMut, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::syntax::parse_query;
-use super::walk::walk_mut;
+use super::walk::visit_own_expressions_mut;
 use super::{macros, selects};
 use crate::error::{Error, Result};
 
@@ -23,8 +22,6 @@ use crate::error::{Error, Result};
 #[derive(Default)]
 struct Shared {
     columns: BTreeMap<String, Expr>,
-    /// The visitor's subquery depth. Subqueries have their own scopes, and are left alone.
-    depth: usize,
 }
 
 /// Spells out the shared columns in a query's own `SELECT`s. Its names must be in lower case by now.
@@ -50,7 +47,7 @@ fn spell_out_in(body: &mut SetExpr, order: Option<&mut OrderBy>, named: &mut usi
         return Ok(());
     }
     shared.name_columns_of(select);
-    let _ = walk_mut(select, &mut shared);
+    shared.spell(&mut **select);
     shared.replace_in_stars(select);
     // `ORDER BY` looks first at the columns of the answer.
     let is_shown = |name: &String| {
@@ -58,11 +55,22 @@ fn spell_out_in(body: &mut SetExpr, order: Option<&mut OrderBy>, named: &mut usi
         has_star || select.projection.iter().any(is_it)
     };
     shared.columns.retain(|name, _| !is_shown(name));
-    let _ = order.map(|order| walk_mut(order, &mut shared));
+    order.into_iter().for_each(|order| shared.spell(order));
     Ok(())
 }
 
 impl Shared {
+    /// Replaces each merged column's name. Subqueries have their own scopes, and are left alone.
+    fn spell(&self, syntax: &mut impl VisitMut) {
+        visit_own_expressions_mut(syntax, |expr| {
+            if let Expr::Identifier(name) = &*expr
+                && let Some(meaning) = self.columns.get(&name.value)
+            {
+                *expr = meaning.clone();
+            }
+        });
+    }
+
     fn find_in(&mut self, tables: &TableWithJoins, has_star: bool) -> Result<()> {
         for factor in tables.joins.iter().map(|join| &join.relation).chain([&tables.relation]) {
             if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
@@ -141,7 +149,7 @@ pub(super) fn speller(select: &Select) -> impl FnMut(&Expr) -> Expr + use<> {
     let _ = select.from.iter().try_for_each(|tables| shared.find_in(tables, false));
     move |expr| {
         let mut spelled = expr.clone();
-        let _ = walk_mut(&mut spelled, &mut shared);
+        shared.spell(&mut spelled);
         spelled
     }
 }
@@ -291,28 +299,5 @@ pub(super) fn name_of(factor: &TableFactor) -> Option<&Ident> {
         | TableFactor::NestedJoin { alias: Some(alias), .. } => Some(&alias.name),
         TableFactor::Table { name, .. } => name.0.last()?.as_ident(),
         _ => None,
-    }
-}
-
-impl VisitorMut for Shared {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _query: &mut Query) -> ControlFlow<()> {
-        self.depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _query: &mut Query) -> ControlFlow<()> {
-        self.depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        if let (Expr::Identifier(name), 0) = (&*expr, self.depth)
-            && let Some(meaning) = self.columns.get(&name.value)
-        {
-            *expr = meaning.clone();
-        }
-        ControlFlow::Continue(())
     }
 }

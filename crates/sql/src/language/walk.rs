@@ -39,6 +39,38 @@ pub fn visit_expressions_mut<B>(
     walk_mut(syntax, &mut Expressions(visit))
 }
 
+/// Calls `visit` on every expression of `syntax` that is not in a subquery, children first.
+pub fn visit_own_expressions_mut(syntax: &mut impl VisitMut, visit: impl FnMut(&mut Expr)) {
+    let _ = walk_mut(syntax, &mut OwnExpressions { visit, depth: 0 });
+}
+
+struct OwnExpressions<F> {
+    visit: F,
+    /// How many subqueries down the walk is.
+    depth: usize,
+}
+
+impl<F: FnMut(&mut Expr)> VisitorMut for OwnExpressions<F> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _query: &mut Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _query: &mut Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if self.depth == 0 {
+            (self.visit)(expr);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 struct Expressions<F>(F);
 
 impl<B, F: FnMut(&Expr) -> ControlFlow<B>> Visitor for Expressions<F> {

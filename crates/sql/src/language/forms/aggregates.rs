@@ -179,6 +179,15 @@ fn over_a_window(call: &Call<'_>, name: &str, needed: &[&Expr], comma: &Expr) ->
     }))
 }
 
+/// `lag(x IGNORE NULLS) OVER …`, which DataFusion takes only with those words after the brackets.
+pub(super) fn ignore_nulls(expr: &Expr) -> Result<Option<Expr>> {
+    let Expr::Function(call @ Function { over: Some(_), null_treatment: None, .. }) = expr else { return Ok(None) };
+    let FunctionArguments::List(list) = &call.args else { return Ok(None) };
+    let [FunctionArgumentClause::IgnoreOrRespectNulls(treatment)] = list.clauses[..] else { return Ok(None) };
+    let args = FunctionArguments::List(FunctionArgumentList { clauses: Vec::new(), ..list.clone() });
+    Ok(Some(Expr::Function(Function { args, null_treatment: Some(treatment), ..call.clone() })))
+}
+
 /// `regr_slope(y, x)` and its kin, from exact sums. Over a window they are DataFusion's.
 pub(super) fn regression(expr: &Expr) -> Result<Option<Expr>> {
     let Expr::Function(call @ Function { over: None, .. }) = expr else { return Ok(None) };

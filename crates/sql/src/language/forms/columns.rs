@@ -5,13 +5,13 @@ use std::ops::ControlFlow;
 use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Query, Select,
-    SelectItem, Spanned, Visit, VisitMut, Visitor, VisitorMut, WildcardAdditionalOptions,
+    SelectItem, Spanned, Visit, VisitMut, Visitor, WildcardAdditionalOptions,
 };
 use regex::RegexBuilder;
 
 use super::templates;
 use crate::error::{Error, Result};
-use crate::language::walk::{walk, walk_mut};
+use crate::language::walk::{visit_own_expressions_mut, walk};
 use crate::language::{macros, text_limits};
 
 pub(in crate::language) const NAME: &str = "columns";
@@ -98,7 +98,11 @@ pub(in crate::language) fn reference_to(column: &Column) -> Expr {
 
 fn replaced<T: VisitMut + Clone>(syntax: &T, call: &Function, column: &Expr) -> T {
     let mut copy = syntax.clone();
-    let _ = walk_mut(&mut copy, &mut Replacement { call, column, depth: 0 });
+    visit_own_expressions_mut(&mut copy, |expr| {
+        if matches!(expr, Expr::Function(own) if own == call) {
+            *expr = column.clone();
+        }
+    });
     copy
 }
 
@@ -127,32 +131,5 @@ impl Visitor for Search {
             }
             _ => ControlFlow::Continue(()),
         }
-    }
-}
-
-struct Replacement<'a> {
-    call: &'a Function,
-    column: &'a Expr,
-    depth: usize,
-}
-
-impl VisitorMut for Replacement<'_> {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _query: &mut Query) -> ControlFlow<()> {
-        self.depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _query: &mut Query) -> ControlFlow<()> {
-        self.depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        if self.depth == 0 && matches!(expr, Expr::Function(call) if call == self.call) {
-            *expr = self.column.clone();
-        }
-        ControlFlow::Continue(())
     }
 }

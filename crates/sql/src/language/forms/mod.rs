@@ -16,6 +16,7 @@ pub(super) mod distinct_on;
 mod fetch;
 mod filter;
 mod from_first;
+mod grouping_sets;
 mod operators;
 mod pivots;
 pub(super) mod table_functions;
@@ -58,6 +59,8 @@ const RULES: &[Rule] = &[
     Rule::Expression(aggregates::ordered),
     Rule::Expression(aggregates::regression),
     Rule::Expression(aggregates::list_of_percentiles),
+    Rule::Expression(aggregates::ignore_nulls),
+    Rule::Expression(grouping_sets::spell_out),
     Rule::Expression(dates::computed_interval),
     Rule::Expression(dates::call),
     Rule::Expression(operators::json),
