@@ -42,6 +42,11 @@ impl Dialect for QueryDialect {
         is_arrow.then(|| Ok(self.prec_value(Precedence::MulDivModOp)))
     }
 
+    /// As in `lag(x IGNORE NULLS)`.
+    fn supports_window_function_null_treatment_arg(&self) -> bool {
+        true
+    }
+
     as_in_duckdb! {
         allow_extract_single_quotes support_map_literal_syntax supports_array_typedef_with_brackets
         supports_bitwise_shift_operators supports_comma_separated_trim supports_detach supports_dictionary_syntax
