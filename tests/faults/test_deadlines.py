@@ -267,3 +267,20 @@ def test_a_continuous_query_that_has_fallen_behind_catches_up_beside_other_users
         query = {"stream": "s", "window": "1s", "since": "start", "mapper": "sleep 0.3; cat", "reducer": "wc -l"}
         with CommandClient(cluster.firstlight, "mapreduce", reducers=1, cluster=cluster.urls, **query) as client:
             assert client.next(50, ["window"]), "no window in 50 s"
+
+
+def test_a_continuous_program_that_is_behind_runs_three_mappers_at_once_on_one_thread(folder):
+    """Its mappers only wait, as they do for a core on a busy machine. One at a time they would take 24 s."""
+    running, counts = folder / "running", folder / "counts"
+    running.mkdir()
+    (folder / "nodes").mkdir()
+    mapper = f"mark=$(mktemp -p {running}); ls {running} | wc -l >> {counts}; sleep 0.8; rm $mark; cat"
+    with running_cluster(Firstlight(), folder / "nodes", nodes=1, threads=1, memory="1GiB") as cluster:
+        create_stream(cluster, lateness="0s")
+        for number in range(30):
+            cluster.api.json("POST", "/v1/streams/s/records", line(number))
+            wait_until(lambda sent=number + 1: stored(cluster.api) == sent, "the record is a chunk of its own")
+        query = {"stream": "s", "window": "1s", "since": "start", "mapper": mapper, "reducer": "wc -l"}
+        with CommandClient(cluster.firstlight, "mapreduce", reducers=1, cluster=cluster.urls, **query) as client:
+            assert client.next(50, ["window"]), "no window in 50 s"
+    assert max(map(int, counts.read_text().split())) == 3

@@ -1,6 +1,6 @@
 //! All the work that waits for one node's compute threads.
 //!
-//! [`Class`] decides between kinds of work. Among openings the cheapest goes first, and among refreshes the earliest
+//! [`Class`] decides between kinds of work. Openings go to the cheapest and the oldest by halves, and among refreshes the earliest
 //! deadline. In the other classes jobs take equal turns. The queue's only clock is the time that it has been charged, so
 //! it stands still on an idle node.
 
@@ -10,10 +10,14 @@ use std::time::Duration;
 use firstlight_model::JobId;
 
 use super::classes::{Class, Floors};
-use super::entry::{Demand, JobEntry, SortKey};
+use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
 
-/// A refresh is overdue once it has waited this long for a thread.
-const REFRESH_WAIT_MAX: Duration = Duration::from_millis(500);
+/// The oldest opening has half of the openings' time once it is this old. By cost alone, the costliest would wait for a
+/// moment with no other opening, which on a busy node may never come.
+const OLD_OPENING_AGE: Duration = Duration::from_millis(400);
+
+/// The oldest opening saves up, or owes, at most this much of its half.
+const OLD_OPENING_BALANCE_MAX_S: f64 = 0.02;
 
 /// A user whose openings have taken half of the node, and this much more, goes behind the other users.
 const USER_BURST: Duration = Duration::from_secs(1);
@@ -74,10 +78,14 @@ pub struct RunQueue<E> {
     /// The virtual time of the job that each class served last.
     turns: [Duration; Class::ALL.len()],
     floors: Floors,
+    /// The opening that was last found to be the oldest, and the seconds that such openings are owed.
+    oldest_opening: (Option<JobId>, f64),
     users: BTreeMap<String, usize>,
     /// When each user's half of the node will have paid for their openings, as in a leaky bucket.
     paid_at: Vec<Duration>,
     now: Duration,
+    /// The thread time that each class has had.
+    served: [Duration; Class::ALL.len()],
     queued_refresh_share: f64,
 }
 
@@ -92,9 +100,11 @@ impl<E> RunQueue<E> {
             waiting: Default::default(),
             turns: Default::default(),
             floors: Floors::default(),
+            oldest_opening: (None, 0.0),
             users: BTreeMap::new(),
             paid_at: Vec::new(),
             now: Duration::ZERO,
+            served: Default::default(),
             queued_refresh_share: 0.0,
         }
     }
@@ -123,7 +133,7 @@ impl<E> RunQueue<E> {
 
     /// Replaces what `job` wants.
     pub fn set_demand(&mut self, job: JobId, demand: Demand) {
-        self.update(job, |entry, now| entry.set_demand(demand, now));
+        self.update(job, |entry| entry.set_demand(demand));
     }
 
     /// Queues a step of a task. A task of a job that is not registered joins the quick ones.
@@ -131,7 +141,7 @@ impl<E> RunQueue<E> {
         let Some(job) = priority.job().filter(|&job| self.is_registered(job)) else {
             return self.quick.push_back(task);
         };
-        self.update(job, |entry, _| match priority {
+        self.update(job, |entry| match priority {
             Priority::QuickOf(_) => entry.brief_tasks.push_back(task),
             Priority::Answer(_) => entry.answer_tasks.push_back(task),
             Priority::Of(_) | Priority::Quick => entry.other_tasks.push_back(task),
@@ -141,7 +151,7 @@ impl<E> RunQueue<E> {
     /// Counts a work item of `job` that has begun to wait for a service, or has ceased to.
     pub fn set_waiting(&mut self, job: JobId, is_waiting: bool) {
         let change = if is_waiting { 1 } else { -1 };
-        self.update(job, |entry, _| entry.waiting_items = entry.waiting_items.saturating_add_signed(change));
+        self.update(job, |entry| entry.waiting_items = entry.waiting_items.saturating_add_signed(change));
     }
 
     /// The work for a thread that is free.
@@ -163,28 +173,42 @@ impl<E> RunQueue<E> {
         if !self.quick.is_empty() || !is_owed && self.next_class()? == Class::Opening {
             return self.next_item();
         }
-        let mut refreshes = self.jobs_in(Class::Refresh).take_while(|_| self.floors.is_owed(Class::Refresh));
-        let (job, _) = refreshes.find(|(_, entry)| !entry.brief_tasks.is_empty())?;
-        drop(refreshes);
-        self.dispatch(job, Class::Refresh)
+        let with_brief_task = |class| Some((self.jobs_in(class).find(|(_, it)| !it.brief_tasks.is_empty())?.0, class));
+        let mut owed = Class::ALL.into_iter().filter(|&it| it.is_for_answers() && self.floors.is_owed(it));
+        let (job, class) = owed.find_map(with_brief_task)?;
+        self.dispatch(job, class)
     }
 
     /// The first task in order of priority, skipping all chunks.
     pub fn next_task(&mut self) -> Option<WorkItem<E>> {
         self.next_quick().or_else(|| {
             let with_task = |class| Some((self.jobs_in(class).find(|(_, entry)| entry.has_task())?.0, class));
-            let (job, class) = Class::ALL.into_iter().filter(|&it| it != Class::Refresh).find_map(with_task)?;
+            let (job, class) = Class::ALL.into_iter().filter(|it| !it.is_for_answers()).find_map(with_task)?;
             self.dispatch(job, class)
         })
     }
 
-    /// The work of a cheap job that is opening and has no thread, or a quick task.
+    /// A quick task, or the work of a job that has no thread: a cheap one that is opening, or one whose answer is overdue.
     pub fn next_for_relief(&mut self) -> Option<WorkItem<E>> {
         self.next_quick().or_else(|| {
-            let is_fit = |entry: &JobEntry<E>| entry.running_items == 0 && entry.cost() < RELIEF_COST_MAX;
-            let (job, _) = self.jobs_in(Class::Opening).find(|(_, entry)| is_fit(entry))?;
-            self.dispatch(job, Class::Opening)
+            let is_fit = |class, entry: &JobEntry<E>| match class {
+                Class::Opening => entry.cost() < RELIEF_COST_MAX,
+                _ => entry.demand.class != Class::Continuous,
+            };
+            let first_in = |class| {
+                Some((self.jobs_in(class).find(|(_, it)| it.running_items == 0 && is_fit(class, it))?.0, class))
+            };
+            let (job, class) = [Class::Opening, Class::Overdue].into_iter().find_map(first_in)?;
+            self.dispatch(job, class)
         })
+    }
+
+    /// The next chunk of a continuous job that is behind.
+    pub fn next_of_backlog(&mut self) -> Option<WorkItem<E>> {
+        let is_fit = |entry: &JobEntry<E>| entry.demand.has_backlog() && entry.waiting_items == 0;
+        let (job, _) = self.jobs_in(Class::Continuous).find(|(_, entry)| is_fit(entry))?;
+        self.update(job, |entry| entry.running_items += 1)?;
+        Some(WorkItem::Job { job, class: Class::Continuous, task: None })
     }
 
     /// Whether a work item of `job`, which is running in `class`, keeps a cheaper job's opening waiting.
@@ -198,23 +222,31 @@ impl<E> RunQueue<E> {
     pub fn charge(&mut self, job: JobId, class: Class, took: Duration) {
         let time = took / self.threads;
         self.now += time;
-        let is_overdue = self.jobs_in(Class::Refresh).any(|(_, it)| self.now - it.waiting_since > REFRESH_WAIT_MAX);
-        self.floors.charge(class, time, is_overdue);
-        let charged = self.update(job, |entry, _| {
+        self.served[class as usize] += took;
+        self.floors.charge(class, time);
+        let charged = self.update(job, |entry| {
             entry.charge(class, time);
             (entry.user, entry.demand.is_queued)
         });
         let Some((user, is_queued)) = charged else { return };
         if class == Class::Opening {
             self.paid_at[user] = (self.paid_at[user].max(self.now - time) + 2 * time).min(self.now + 4 * USER_BURST);
+            let (oldest, owed_s) = &mut self.oldest_opening;
+            *owed_s += time.as_secs_f64() * (0.5 - f64::from(*oldest == Some(job)));
+            *owed_s = owed_s.clamp(-OLD_OPENING_BALANCE_MAX_S, OLD_OPENING_BALANCE_MAX_S);
         }
-        let (sample, weight) = (f64::from(is_queued && class == Class::Refresh), time.div_duration_f64(RECENT));
+        let (sample, weight) = (f64::from(is_queued && class.is_for_answers()), time.div_duration_f64(RECENT));
         self.queued_refresh_share += (sample - self.queued_refresh_share) * weight.min(1.0);
     }
 
     /// One of a job's work items has ended.
     pub fn on_item_ended(&mut self, job: JobId) {
         self.jobs.entry(job).and_modify(|entry| entry.running_items = entry.running_items.saturating_sub(1));
+    }
+
+    /// The thread time that `class` has had so far.
+    pub fn served(&self, class: Class) -> Duration {
+        self.served[class as usize]
     }
 
     /// The share of the node's recent work that went to refreshing queued jobs.
@@ -244,7 +276,22 @@ impl<E> RunQueue<E> {
         self.floors.choose(|class| !self.waiting[class as usize].is_empty())
     }
 
+    /// The oldest opening, if it is owed time and no cheap job waits for its first estimate.
+    fn owed_old_opening(&mut self) -> Option<JobId> {
+        let openings = self.waiting[Class::Opening as usize].iter().filter(|&&(.., user)| !self.is_overdrawn(user));
+        let is_first_waiting = openings.clone().next()?.0.cost < FIRST_ESTIMATE_RANKS;
+        let oldest = openings.min_by_key(|(key, ..)| key.arrival).map(|&(_, job, _)| job);
+        let oldest = oldest.filter(|job| self.now - self.jobs[job].arrived_at >= OLD_OPENING_AGE);
+        self.oldest_opening.0 = oldest;
+        oldest.filter(|_| !is_first_waiting && self.oldest_opening.1 > 0.0)
+    }
+
     fn next_of(&mut self, class: Class) -> Option<WorkItem<E>> {
+        if class == Class::Opening
+            && let Some(job) = self.owed_old_opening()
+        {
+            return self.dispatch(job, class);
+        }
         let waiting = &self.waiting[class as usize];
         let is_within_share = |user: usize| class != Class::Opening || !self.is_overdrawn(user);
         let least_overdrawn = || waiting.iter().min_by_key(|&&(.., user)| self.paid_at[user]);
@@ -256,21 +303,17 @@ impl<E> RunQueue<E> {
         if let Some(turn) = self.jobs.get(&job)?.turn_in(class) {
             self.turns[class as usize] = turn;
         }
-        self.update(job, |entry, now| {
+        self.update(job, |entry| {
             entry.running_items += 1;
-            entry.waiting_since = now;
             WorkItem::Job { job, class, task: entry.take_task(class) }
         })
     }
 
     /// Changes a job's entry, and moves the job to the places that it then has. `None` if it is not registered.
-    fn update<T>(&mut self, job: JobId, change: impl FnOnce(&mut JobEntry<E>, Duration) -> T) -> Option<T> {
+    fn update<T>(&mut self, job: JobId, change: impl FnOnce(&mut JobEntry<E>) -> T) -> Option<T> {
         let entry = self.jobs.get_mut(&job)?;
-        let outcome = change(entry, self.now);
+        let outcome = change(entry);
         let places = entry.find_places(&self.turns);
-        if let [_, None] = entry.places {
-            entry.waiting_since = self.now;
-        }
         for (old, new) in std::mem::replace(&mut entry.places, places).into_iter().zip(places) {
             if old != new {
                 old.inspect(|&(class, key)| _ = self.waiting[class as usize].remove(&(key, job, entry.user)));
