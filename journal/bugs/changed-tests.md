@@ -165,10 +165,11 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - After that reading, the cached chaos run excuses no crash or failed job. It still skips `each_record_once` when it gives up; the audit of streams with the cache on checks that.
 - `tests/external/test_kafka.py` (`no_window_closes_without_the_records_of_a_new_partition`, `offsets_that_expire_unread_stop_the_stream`) and `tests/external/test_topic_history.py`: they demanded that a stream stop when its topic gains a partition. A stream now follows it. The first window must hold the new partition's record, the table must hold it as on time, and a halt for lost offsets must outlast the growth. The warning on a stopped stream's answers, which the last of them also checked, is demanded by `test_changing_topics.py`. Awaiting a second reader.
 - With [views and saved tables](../260-views-and-saved-tables.md), `tests/sql/test_sql.py` demands that `DROP TABLE` of an added table name `table drop`, and refuses `CREATE INDEX` in place of `CREATE TABLE ... AS`. `tests/api/test_postgres_tools.py` demands that a temporary view be read in its own session, and the table in another, where it demanded a refusal. Awaiting a second reader.
-- `tests/streams/test_across_windows.py` demanded that every function across windows be refused. [Those that look back in the order of the windows now run](../280-alerts.md), so seven of its twelve refusals became checks of values, against DuckDB or by hand. The other five stay, with nine new ones. The test that read such values from the table of windows went, since `test_windows.py` queries that table. Awaiting a second reader.
+- `tests/streams/test_across_windows.py` demanded that every function across windows be refused. [Those that look back in the order of the windows now run](../280-alerts.md), so seven of its twelve refusals became checks of values, against DuckDB or by hand. The other five stay, with nine new ones. The test that read such values from the table of windows went, since `test_windows.py` queries that table. Second reader, by reading and running it: reversed by decision, and as strict. Each former refusal has exact values or is still refused, and the five queries within a window keep theirs. Over 50 other calls matched DuckDB or were refused.
 - `tests/api/test_dashboards.py::test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone`: it demanded that 13 queries be refused outside UTC. It now demands the answer in Tokyo of 11, and still the refusal of the two that go to the catalog. Awaiting a second reader.
 - `tests/sql/test_sql.py::REFUSALS`, `tests/sql/slt/casts.slt` and `crates/sql/src/tests/planning.rs::what_cannot_be_repeated_or_is_not_a_query_is_refused`: `string_agg`, `array_agg`, `DISTINCT ON` and a cast to `JSON` were to be refused, and now run. `test_ordered_aggregates.py` and `test_builtins.py` demand DuckDB's answers and a fixed order of ties. `first_value` is still refused, with other advice. Awaiting a second reader.
-- `tests/faults/test_membership.py::test_another_build_neither_joins_nor_resumes_a_job` demanded that a node of another build not start, and that a batch job fail under it. [Builds may now share a cluster](../282-rolling-upgrades.md). `tests/faults/test_rolling_upgrade.py` demands instead that such a node map no chunk of the other's job, nor take it over when its coordinator dies; and it still demands the same failure once the old build is gone, and that a node of another stored format is refused. Awaiting a second reader.
+- `tests/faults/test_membership.py::test_another_build_neither_joins_nor_resumes_a_job` demanded that a node of another build not start, and that a batch job fail under it. [Builds may now share a cluster](../282-rolling-upgrades.md). `tests/faults/test_rolling_upgrade.py` demands instead that such a node map no chunk of the other's job, nor take it over when its coordinator dies; and it still demands the same failure once the old build is gone, and that a node of another stored format is refused. Second reader, by reading and running it: reversed by decision, and as strict. The other build's counts of mapped chunks and of takeovers must both be zero, and the answer exact.
+- `tests/faults/test_returning_nodes.py::test_a_node_that_slept_through_an_upgrade_does_not_rejoin` loses its mark and is renamed, with the same steps and assertion, since two builds may share a cluster. A new expected failure keeps [its bug](jobs-old-build-wakes-and-rejoins.md) for a change of format. `tests/support/kafka.py` gives Kafka's internal topics as many replicas as there are brokers, which changes nothing with three, and no assertion.
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` loses its excuse. `tests/faults/test_long_merges.py` gains the mark `measured`, and `crates/sim/tests/stories/deaths.rs::nodes_that_come_back_relieve_a_busy_survivor_of_a_rebuild` loses its mark. No limit or workload changed. Awaiting a second reader.
 - `crates/protocol/src/scheduling/tests.rs` demanded that 500 refreshes take 40% of a node. [Now](../220-how-long-clients-have-waited.md) it demands that they take 15%, and that an overdue one has its own floor. Awaiting a second reader.
 - `tests/faults/test_cancellation.py::INTRICATE`, for the two tests that planning stops: it was slow to plan because each use of an alias planned it again, which [the binder](../251-one-binder.md) has ended. It is now slow because the place of its error is searched for. What the tests demand is unchanged. Awaiting a second reader.

@@ -12,7 +12,7 @@ from support.api import RefusedError
 from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.machines import NO_REPLY, Nodes
-from support.processes import freeze
+from support.processes import freeze, wait_until
 from support.s3 import S3, running_s3
 from support.scans import answer, create, deliver, status, tabled, within
 from support.streams import scan
@@ -69,17 +69,8 @@ def test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream(tmp_pat
         assert answer(api, "SELECT id FROM scans") == [{"id": 0}]
 
 
-@pytest.mark.parametrize(
-    "fate",
-    [
-        "SIGKILL",
-        pytest.param(
-            "SIGCONT",
-            marks=known_bug("jobs-old-build-wakes-and-rejoins", raises=AssertionError, match="different builds"),
-        ),
-    ],
-)
-def test_a_node_that_slept_through_an_upgrade_does_not_rejoin(tmp_path, fate):
+@pytest.mark.parametrize("fate", ["SIGKILL", "SIGCONT"])
+def test_a_node_that_slept_through_an_upgrade_keeps_no_new_node_out(tmp_path, fate):
     """The new build is this one, with another digest."""
     with Nodes(tmp_path) as nodes:
         old_api, frozen, new = nodes.start("frozen"), nodes.running["frozen"], tmp_path / "firstlight"
@@ -100,3 +91,20 @@ def test_a_node_that_slept_through_an_upgrade_does_not_rejoin(tmp_path, fate):
         is_started = nodes.start("b")
         new.unlink()
         assert is_started, (tmp_path / "b.log").read_text()
+
+
+@known_bug("jobs-old-build-wakes-and-rejoins", raises=AssertionError, match="has rejoined")
+def test_a_node_that_slept_through_a_change_of_format_does_not_rejoin(tmp_path):
+    with running_etcd(tmp_path / "etcd") as etcd, Nodes(tmp_path, etcd=etcd.endpoints) as nodes:
+
+        def has_lease() -> bool:
+            return any("/nodes/" in key for key in etcd.stored_keys())
+
+        nodes.start("frozen")
+        freeze((frozen := nodes.running["frozen"]).pid)
+        wait_until(lambda: not has_lease(), "its lease has expired")
+        (key,) = (key.encode() for key in etcd.stored_keys() if key.endswith("/format"))
+        etcd.put({key: bytes([200, 200])})
+        frozen.send_signal(signal.SIGCONT)
+        wait_until(lambda: frozen.poll() is not None or has_lease(), "it has woken")
+        assert frozen.poll() is not None, "it has rejoined"
