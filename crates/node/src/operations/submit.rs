@@ -289,12 +289,29 @@ pub(super) fn job_id_for(user: &str, key: &[u8]) -> JobId {
 }
 
 /// The JSON of the options that format 4 lacked, when they are not given.
-const UNSET_LATER_OPTIONS: [&str; 2] = [r#","time_zone":null"#, r#","neediest_first":false"#];
+const UNSET_LATER_OPTIONS: [&str; 4] =
+    [r#","time_zone":null"#, r#","neediest_first":false"#, r#","offset":null"#, r#","empty_windows":false"#];
 
 /// A digest of the parsed request, so that the spacing and the order of its JSON do not matter.
 fn request_digest(user: &str, submission: &Submission) -> RequestDigest {
+    blake3::hash(json_of(user, submission).as_bytes()).into()
+}
+
+fn json_of(user: &str, submission: &Submission) -> String {
     let json = serde_json::to_string(&(user, submission)).expect("plain data always serialises");
     // A request that is sent again after an upgrade must keep its digest. Quotes within a user's text are escaped.
-    let json = UNSET_LATER_OPTIONS.into_iter().fold(json, |json, unset| json.replace(unset, ""));
-    blake3::hash(json.as_bytes()).into()
+    UNSET_LATER_OPTIONS.into_iter().fold(json, |json, unset| json.replace(unset, ""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_on_windows_keeps_the_digest_that_it_had_in_format_4() {
+        let input = r#"{"windows":{"stream":"s","columns":null,"size":"1m","slide":null}}"#;
+        let request = format!(r#"{{"program":{{"input":{input},"code":{{"commands":{{"steps":[]}}}}}}}}"#);
+        let json = json_of("ada", &serde_json::from_str(&request).unwrap());
+        assert!(json.contains(input), "{json}");
+    }
 }
