@@ -28,7 +28,8 @@ The coordinator makes them, since no reducer knows of them. Three things were ha
   stopped. The next cut closes the rest again, which the protocol already allowed for a successor. A story of the simulator covers it.
 
 A `HAVING` is judged by running the query over an empty window at the submit. Reading its text would miss `max(x) IS NULL`, and wrongly catch
-`avg(x) < 5`. It is a refusal and not a warning, since nobody reads a warning from a job that is meant to run unwatched.
+`avg(x) < 5`. At first only the window of the submit was tried, so an alert for working hours that was submitted at night was accepted, and never fired. Now 24 windows are, seven hours apart.
+It is a refusal and not a warning, since nobody reads a warning from a job that is meant to run unwatched.
 
 ## Functions across windows
 

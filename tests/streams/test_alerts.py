@@ -112,6 +112,9 @@ def test_an_alert_fires_when_the_feed_dies_and_through_a_restart(tmp_path):
         "SELECT window_start, count(*) FROM {} GROUP BY ALL HAVING count(*) < 5",
         "SELECT window_end FROM {} GROUP BY window_end HAVING count(DISTINCT code) < 2 OR max(id) > 9",
         "SELECT * FROM (SELECT max(id) AS top FROM {}) WHERE top IS NULL",
+        # Whenever these are submitted, one of them is outside its hours.
+        "SELECT window_start FROM {} GROUP BY ALL HAVING count(*) < 5 AND hour(window_start) = 3",
+        "SELECT window_start FROM {} GROUP BY ALL HAVING count(*) < 5 AND hour(window_start) BETWEEN 8 AND 17",
     ],
 )
 def test_a_condition_that_would_pass_an_empty_window_is_told_how_to_get_one(loaded, sql):

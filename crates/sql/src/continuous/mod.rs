@@ -46,6 +46,9 @@ use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{ScanPath, local};
 use crate::planning::{sample, sizing};
 
+/// An alert may be for working hours only. 24 probes that are seven hours apart meet every hour, and every day of the week.
+const PROBE_SPACING_MICROS: i64 = 7 * 3_600_000_000;
+
 /// Builds the empty table that a continuous query is planned against, as [`WINDOWED`], from the stream's schema.
 pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Table>> {
     if let Some(field) = stream.fields().iter().find(|field| BOUNDS.contains(&&*field.name().to_lowercase())) {
@@ -85,14 +88,18 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, call: &Win
 fn refuse_alert_on_silence(query: &Query, plan: &Plan, mut windowing: Windowing) -> Result<()> {
     windowing.keeps_empty = true;
     let (program, now) = (WindowProgram::new(query, plan, windowing)?, plan.submitted.timestamp_micros());
-    match program.rows_of(windowing.first_open_at(now), &[], true, &mut Carried::new()) {
-        Ok(shown) if shown.row_count > 0 => Err(Error::refusal(
+    let passes = |time: i64| {
+        let shown = program.rows_of(windowing.first_open_at(time), &[], true, &mut Carried::new());
+        shown.is_ok_and(|shown| shown.row_count > 0)
+    };
+    if (0..24).any(|probe| passes(now + probe * PROBE_SPACING_MICROS)) {
+        return Err(Error::refusal(
             "This query's HAVING would pass a window with no records, but such windows are left out, so it would not fire \
              when the records stop. To publish them, end the arguments of TUMBLE or HOP with empty_windows => true. To \
              leave them out, write empty_windows => false",
-        )),
-        _ => Ok(()),
+        ));
     }
+    Ok(())
 }
 
 /// The index of `window_start` in the windowed table. `window_end` follows it, and is the last column.
