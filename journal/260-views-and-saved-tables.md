@@ -31,6 +31,10 @@ a table. dbt also swaps a model in by two renames, between which readers would f
 no name, and a transaction is a list of edits in the session. A temporary table is a draft that is never named, which replaced the
 column-only views of [191](191-tools-on-the-postgresql-port.md). Drafts count against the quota, and expire, since their session's node may die.
 
+The review found two ways to lose a table here, both left from when the port could change nothing. `BEGIN READ ONLY` was accepted and
+ignored, so a `DROP` in it went through. And `DROP TABLE t; CREATE TABLE t AS <mistake>` in one message dropped `t`, which PostgreSQL would
+have kept. Both now behave as there. A pipeline of the extended protocol still commits statement by statement.
+
 ## How a view reaches the planner
 
 | Option | Against |
@@ -47,7 +51,7 @@ view downstream, and the added tables have no lasting id.
 
 Checking at the end would let `CREATE TABLE t AS FROM scans` write 30 TB before it was refused. Reducers share no counter, so each file is held
 to the user's room, and to 16 times its even share of the quota. The exact check comes with the commit, and a refused table is deleted at once.
-**Dropped tables are not charged** during their hour of grace, so a user who makes and drops tables can hold more than the quota for that long.
+**Dropped tables are not charged** during their hour of grace, so a user who makes and drops tables can hold more than the quota for that long ([the bug](bugs/jobs-dropped-tables-pass-the-quota.md)).
 
 ## Left to do
 

@@ -3,6 +3,7 @@
 import base64
 import subprocess
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import replace
 from itertools import count
 
@@ -16,6 +17,7 @@ import firstlight as client
 from support import streams
 from support.api import Api, RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
 from support.pause_points import between_cuts, held_in_scan
@@ -318,3 +320,52 @@ def test_what_a_session_leaves_behind_stops_counting_against_the_quota(cluster, 
         db.close()
         wait_until(lambda: ana.run(f"CREATE TABLE u {large}")[-1]["type"] == "final", "room in the quota")
         rows(ana, "DROP TABLE u")
+
+
+@pytest.mark.parametrize(
+    "request_",
+    [
+        "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY",
+        "BEGIN; SET TRANSACTION READ ONLY",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY",
+        "SET default_transaction_read_only = on",
+    ],
+)
+def test_a_read_only_transaction_changes_nothing(cluster, ana, request_):
+    rows(ana, "CREATE TABLE t AS SELECT 1 AS n")
+    with connect(cluster, ana, autocommit=True) as db:
+        db.execute(request_)
+        with pytest.raises(errors.ReadOnlySqlTransaction):
+            db.execute("DROP TABLE t")
+        db.execute("COMMIT")
+        with pytest.raises(errors.SyntaxError):
+            db.execute("DECLARE c CURSOR FOR DROP TABLE t; FETCH c")
+        assert db.execute("FROM t").fetchall() == [(1,)]
+        db.execute("BEGIN READ WRITE; DROP TABLE t; COMMIT")
+    assert "no table named t" in refusal(ana, "FROM t")
+
+
+def test_the_statements_of_one_message_are_one_transaction(cluster, ana):
+    rows(ana, "CREATE TABLE t AS SELECT 1 AS n")
+    with connect(cluster, ana, autocommit=True) as db:
+        with pytest.raises(errors.UndefinedColumn):
+            db.execute("DROP TABLE t; CREATE TABLE t AS SELECT nope FROM parcels")
+        db.execute("DROP TABLE t; BEGIN")
+        db.execute("ROLLBACK")
+        assert db.execute("FROM t").fetchall() == [(1,)]
+        db.execute("DROP TABLE t; CREATE TABLE t AS SELECT 2 AS n")
+        assert rows(ana, "FROM t") == [(2,)]
+        with pytest.raises(errors.UndefinedColumn):
+            db.execute("CREATE OR REPLACE TABLE t AS SELECT 3 AS n; COMMIT; DROP TABLE t; SELECT nope")
+        assert rows(ana, "FROM t") == [(3,)]
+
+
+@known_bug("jobs-dropped-tables-pass-the-quota", match="the store holds")
+def test_a_user_who_keeps_replacing_a_table_holds_a_bounded_part_of_the_store(cluster, ana):
+    earlier = set(cluster.store_folder.glob("saved/*"))
+    for _ in range(4):
+        with suppress(RefusedError):
+            upload(ana, "t", b"n\n" + b"123456789\n" * (1 << 19))
+    folders = set(cluster.store_folder.glob("saved/*")) - earlier
+    held = sum(file.stat().st_size for folder in folders for file in folder.glob("rows/*"))
+    assert held <= 16 << 20, f"the store holds {held} bytes"

@@ -102,3 +102,16 @@ def test_a_lost_sample_is_rebuilt_and_a_stream_has_one(binary, remote, tmp_path)
         events = cluster.api.run("SELECT sum(id)::BIGINT AS ids FROM live", receipt=True)
         assert events[0]["plan"]["sample"]
         assert final(events)["rows"] == [{"ids": sum(range(5000))}]
+
+
+def test_saved_tables_and_views_are_kept_in_the_store(binary, remote, tmp_path):
+    (tmp_path / "lanes.csv").write_text("lane\n1\n3\n")
+    data.write_parquet(tmp_path / "t.parquet", lanes(0, 200_000), block_rows=5000)
+    with running_cluster(binary, tmp_path, shared_store=f"{remote.url}/saving", nodes=2, threads=1) as cluster:
+        cluster.add_table("t", tmp_path / "t.parquet")
+        cluster.run("table", "upload", "wanted", tmp_path / "lanes.csv")
+        cluster.run("sql", "CREATE TABLE kept AS FROM t WHERE lane < 0")
+        cluster.run("sql", "CREATE VIEW total AS SELECT count(*) AS n FROM kept")
+        assert streams.rows(cluster, "FROM total") == [{"n": 0}]
+        cluster.run("sql", "CREATE OR REPLACE TABLE kept AS FROM t JOIN wanted USING (lane)")
+        assert streams.rows(cluster, "FROM total") == [{"n": 100_000}]

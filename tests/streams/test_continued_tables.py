@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime
 
+import psycopg
 import pyarrow as pa
 import pytest
 
@@ -46,6 +47,15 @@ def test_a_record_that_both_sides_have_counts_once_wherever_the_cut_over_is(clus
     later = datetime(2026, 1, 1, 0, 0, 40)
     firstlight.connect(cluster.folder).add_table("scans", tmp_path, stream="live", cut_over=later)
     assert streams.rows(cluster, SIDES) == [{"n": 61, "ids": 61, "old": 41, "timed": 60}]
+
+
+def test_a_temporary_table_never_stands_in_for_the_stream(cluster, tmp_path):
+    cluster.add_table("whole", history(tmp_path), **AT_30)
+    with psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token, autocommit=True) as db:
+        db.execute("CREATE TEMP TABLE live AS FROM live WHERE id < 35")
+        assert db.execute("SELECT count(*) FROM live").fetchone() == (15,)
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="continued by live"):
+            db.execute("SELECT count(*) FROM whole JOIN live USING (id)")
 
 
 def test_a_stream_that_does_not_fit_is_refused_with_the_cause(cluster, tmp_path):

@@ -7,7 +7,10 @@ use super::error::{Error, Result, code};
 /// A statement about the session. Names are in lower case, unless they were quoted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Command {
-    Begin,
+    /// `BEGIN`, and whether the transaction is read-only, if it says.
+    Begin(Option<bool>),
+    /// `SET TRANSACTION`, likewise.
+    SetTransaction(Option<bool>),
     Commit,
     Rollback,
     Savepoint(String),
@@ -40,8 +43,10 @@ impl Command {
         let words: Vec<String> = tokens.iter().take(64).map(|token| word_of(token)).collect();
         let words: Vec<&str> = words.iter().map(String::as_str).collect();
         let one_or_all = |name: &str| (name != "all").then(|| name.to_owned());
+        let mode = words.windows(2).rfind(|pair| matches!(pair, ["read", "only" | "write"]));
+        let is_read_only = mode.map(|pair| pair[1] == "only");
         Ok(Some(match words[..] {
-            ["begin", ..] | ["start", "transaction", ..] => Command::Begin,
+            ["begin", ..] | ["start", "transaction", ..] => Command::Begin(is_read_only),
             ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Command::Commit,
             ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => Command::Rollback,
             ["rollback", .., "to", name] | ["rollback", .., "to", "savepoint", name] => {
@@ -52,9 +57,11 @@ impl Command {
             ["set", "transaction", "snapshot", ..] => {
                 return Err(Error::new(code::FEATURE_NOT_SUPPORTED, "snapshots are not supported"));
             }
-            ["set", "transaction" | "constraints", ..] | ["set", "session", "characteristics", ..] => {
-                Command::NoOp("SET")
+            ["set", "transaction", ..] => Command::SetTransaction(is_read_only),
+            ["set", "session", "characteristics", ..] if let Some(is_on) = is_read_only => {
+                set(&["default_transaction_read_only", "=", if is_on { "on" } else { "off" }], false)?
             }
+            ["set", "constraints", ..] | ["set", "session", "characteristics", ..] => Command::NoOp("SET"),
             ["set", "local", ref rest @ ..] => set(rest, true)?,
             ["set", "session", ref rest @ ..] | ["set", ref rest @ ..] => set(rest, false)?,
             ["reset", "all"] => Command::ResetAll,

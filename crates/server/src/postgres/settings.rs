@@ -16,9 +16,11 @@ const UNTIL_ERROR: &str = "firstlight.until_error";
 const INTERVALS: &str = "firstlight.intervals";
 const TIME_ZONE: &str = "timezone";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
+const READ_ONLY: &str = "transaction_read_only";
+const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 
 /// The settings that clients are sent as `ParameterStatus` when they connect. These never change.
-const REPORTED: [(&str, &str); 10] = [
+const REPORTED: [(&str, &str); 9] = [
     ("server_version", "16.0"),
     ("server_encoding", "UTF8"),
     ("client_encoding", "UTF8"),
@@ -28,10 +30,9 @@ const REPORTED: [(&str, &str); 10] = [
     ("standard_conforming_strings", "on"),
     ("is_superuser", "off"),
     ("in_hot_standby", "off"),
-    ("default_transaction_read_only", "off"),
 ];
 
-const DEFAULTS: [(&str, &str); 15] = [
+const DEFAULTS: [(&str, &str); 16] = [
     // Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     (UNTIL_ERROR, "off"),
     // Off by default: see `Grant::intervals` in crates/model/src/access.rs.
@@ -48,7 +49,8 @@ const DEFAULTS: [(&str, &str); 15] = [
     ("search_path", "public"),
     ("server_version_num", "160000"),
     ("transaction_isolation", "read committed"),
-    ("transaction_read_only", "off"),
+    (READ_ONLY, "off"),
+    (DEFAULT_READ_ONLY, "off"),
 ];
 
 const SETTINGS_BYTES_MAX: usize = 16 << 10;
@@ -117,7 +119,8 @@ impl SessionSettings {
 
     /// What a client is told when it connects.
     pub(crate) fn reported(&self) -> impl Iterator<Item = (&str, &str)> {
-        REPORTED.into_iter().chain(self.get("application_name").map(|name| ("application_name", name)))
+        let asked = ["application_name", DEFAULT_READ_ONLY].map(|name| self.get(name).map(|value| (name, value)));
+        REPORTED.into_iter().chain(asked.into_iter().flatten())
     }
 
     /// The value of a setting, by its name in lower case.
@@ -139,8 +142,9 @@ impl SessionSettings {
         let invalid = |why| Error::new(code::INVALID_PARAMETER_VALUE, format!("cannot set {name}: {why}"));
         match name {
             UNTIL_ERROR => drop(fraction(&value).map_err(invalid)?),
-            INTERVALS if supported_settings::switch(&value).is_none() => return Err(invalid("it is on or off".into())),
-            INTERVALS => {}
+            INTERVALS | READ_ONLY | DEFAULT_READ_ONLY => {
+                supported_settings::switch(&value).ok_or_else(|| invalid("it is on or off".into()))?;
+            }
             STATEMENT_TIMEOUT => drop(duration(&value).map_err(invalid)?),
             _ if name.starts_with("firstlight.") => {
                 return Err(invalid(format!("there are only {UNTIL_ERROR} and {INTERVALS}")));
@@ -179,6 +183,18 @@ impl SessionSettings {
     /// `RESET ALL`.
     pub(crate) fn reset_all(&mut self) {
         self.current = Overrides { edit_count: self.current.edit_count, ..Overrides::default() };
+    }
+
+    /// `READ ONLY` or `READ WRITE`, if either was said, for the rest of the transaction.
+    pub(crate) fn set_read_only(&mut self, is_read_only: Option<bool>) {
+        let value = is_read_only.map(|is_on| if is_on { "on" } else { "off" });
+        self.current.local.extend(value.map(|value| (READ_ONLY.to_owned(), value.to_owned())));
+    }
+
+    /// Whether the session has asked that its statements change nothing.
+    pub(crate) fn is_read_only(&self) -> bool {
+        let is_on = |name| self.get(name).is_ok_and(|value| supported_settings::switch(value) == Some(true));
+        is_on(READ_ONLY) || !self.current.local.contains_key(READ_ONLY) && is_on(DEFAULT_READ_ONLY)
     }
 
     /// How many of the transaction's edits to the catalog stand.

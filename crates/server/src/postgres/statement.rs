@@ -140,6 +140,7 @@ impl Statement {
     fn of(lexemes: &[Lexeme]) -> Result<Statement> {
         let (indexes, words) = words_of(lexemes);
         let query = if catalog::is_catalog_query(&words) { StatementKind::Catalog } else { StatementKind::Query };
+        let is_change = |verb: &Token| ["create", "drop", "alter"].iter().any(|it| is_word(verb, it));
         // `next` skips the words that the engine must not see, such as `EXPLAIN` or `DECLARE name CURSOR FOR`.
         let (kind, mut next) = match (Command::parse(&words)?, &words[..]) {
             (Some(command), _) => (StatementKind::Command(command), words.len()),
@@ -147,9 +148,12 @@ impl Statement {
             (None, [first, ..]) if is_word(first, "explain") => (StatementKind::Explain, 1),
             (None, [first, name, ..]) if is_word(first, "declare") => {
                 let before = words.iter().take_while(|word| !is_word(word, "for")).count();
+                if words.get(before + 1).is_some_and(|verb| is_change(verb)) {
+                    return Err(Error::new(code::SYNTAX_ERROR, "Syntax error: a cursor is for a query"));
+                }
                 (StatementKind::Declare(word_of(name), Box::new(query)), before + 1)
             }
-            (None, [verb, rest @ ..]) if ["create", "drop", "alter"].iter().any(|it| is_word(verb, it)) => {
+            (None, [verb, rest @ ..]) if is_change(verb) => {
                 let object = rest.iter().find(|word| is_word(word, "view") || is_word(word, "table"));
                 let tag = format!("{} {}", word_of(verb), object.map(|word| word_of(word)).unwrap_or_default());
                 (StatementKind::Change(tag.to_uppercase()), 0)

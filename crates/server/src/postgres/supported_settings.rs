@@ -9,7 +9,7 @@ use super::error::{Error, Result, code};
 
 /// Settings that cannot change an answer: they tune PostgreSQL's own planner, executor, log or locks. A name that ends
 /// in `_` is a prefix.
-const HARMLESS: [&str; 24] = [
+const HARMLESS: [&str; 23] = [
     "application_name",
     "check_function_bodies",
     "client_min_messages",
@@ -32,7 +32,6 @@ const HARMLESS: [&str; 24] = [
     "synchronous_commit",
     "tcp_",
     "transaction_isolation",
-    "transaction_read_only",
     "work_mem",
 ];
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::api::{Column, FollowOptions, NewTable, TableDefinition, TableSummary};
+use firstlight_model::api::{Column, Continuation, FollowOptions, NewTable, TableDefinition, TableSummary};
 use firstlight_model::saved::{RelationKind, SavedId, SavedSummary, Session, View};
 use firstlight_model::stored::{decode, encode};
 use firstlight_model::{Failure, TableVersion};
@@ -93,6 +93,7 @@ impl Catalog {
                 }
             }
         }
+        refuse_hidden_continuations(&latest, session)?;
         seen.retain(|name| !views.contains_key(name));
         Ok(Resolved { latest, views: in_order_of_use(views)?, names: seen.into_iter().collect() })
     }
@@ -202,6 +203,20 @@ pub(crate) fn refuse_temporary_reads(name: &str, view: &View, session: &Session)
     Err(Failure::Permanent(format!(
         "Not supported: the view {name} reads {read}, which is a temporary name in this session; drop that first"
     )))
+}
+
+/// Nor may a session's own table stand in for the stream that continues an added one.
+fn refuse_hidden_continuations(latest: &LatestTables, session: &Session) -> Result<(), Failure> {
+    let streams =
+        latest.tables.iter().filter_map(|(name, table)| Some((name, table.definition().continuation.as_ref()?)));
+    for (name, Continuation { stream, .. }) in streams {
+        if session.temporary(stream).is_some() {
+            return Err(Failure::Permanent(format!(
+                "Not supported: {name} is continued by {stream}, which is a temporary name in this session; drop that first"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Sorts views topologically.

@@ -16,7 +16,7 @@ use crate::postgres::statement::Bound;
 impl Session<'_> {
     /// What the node must know of this session to look up a statement's names.
     pub(super) fn catalog_session(&self) -> saved::Session {
-        let is_open = self.settings.transaction_state() != TransactionState::Idle;
+        let is_open = self.is_in_script || self.settings.transaction_state() != TransactionState::Idle;
         saved::Session {
             temporary: Some(self.temporary.clone()),
             uncommitted: is_open.then(|| self.uncommitted.clone()),
@@ -32,6 +32,10 @@ impl Session<'_> {
 
     /// Runs a `CREATE`, a `DROP` or an `ALTER`, and returns its command tag. That is `tag`, unless it wrote rows.
     pub(super) async fn run_change(&mut self, bound: &Bound, mut tag: String) -> Result<String> {
+        if self.settings.is_read_only() {
+            let why = format!("cannot run {} in a read-only transaction", tag.trim_end());
+            return Err(Error::new(code::READ_ONLY_SQL_TRANSACTION, why));
+        }
         let options = self.settings.job_options();
         let start = JobAnswer::start(self.runner(), self.caller.user.clone(), bound.clone(), options, Vec::new());
         let mut answer = self.unless_cancelled(start).await?;
@@ -63,7 +67,7 @@ impl Session<'_> {
     /// Ends the transaction, and says whether it was committed.
     pub(super) async fn end_transaction(&mut self, commit: bool) -> Result<bool> {
         let mut committed = Ok(());
-        if commit && self.settings.transaction_state() == TransactionState::Open && !self.uncommitted.is_empty() {
+        if commit && self.settings.transaction_state() != TransactionState::Failed && !self.uncommitted.is_empty() {
             committed = self.backend.catalog.commit(&self.caller.user, &self.catalog_session()).await;
             self.uncommitted.retain(|_| committed.is_err());
         }

@@ -41,9 +41,14 @@ impl Session<'_> {
         let tag = match command {
             Command::NoOp(tag) => tag,
             Command::Fetch(..) => unreachable!("a portal fetches from its cursor itself"),
-            Command::Begin => {
+            Command::Begin(is_read_only) => {
                 settings.begin();
+                settings.set_read_only(*is_read_only);
                 "BEGIN"
+            }
+            Command::SetTransaction(is_read_only) => {
+                settings.set_read_only(*is_read_only);
+                "SET"
             }
             Command::Commit | Command::Rollback => {
                 self.portals.clear();

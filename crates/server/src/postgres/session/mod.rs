@@ -63,6 +63,8 @@ pub(super) struct Session<'a> {
     temporary: BTreeMap<String, SavedId>,
     /// What the open transaction will do to the catalog.
     uncommitted: Vec<Edit>,
+    /// Whether it is running a message of several statements. Even with no `BEGIN`, those are one transaction.
+    is_in_script: bool,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
     /// The statements' and the portals' part of what all this user's sessions hold.
@@ -104,6 +106,7 @@ impl<'a> Session<'a> {
             reported_zone,
             temporary,
             uncommitted,
+            is_in_script: false,
             statements,
             portals,
             holding,
@@ -216,7 +219,19 @@ impl<'a> Session<'a> {
     }
 
     async fn run_simple(&mut self, text: String) -> Result<()> {
-        for statement in self.split(text).await? {
+        let statements = self.split(text).await?;
+        self.is_in_script = statements.len() > 1;
+        let mut outcome = self.run_each(statements).await;
+        if self.settings.transaction_state() == TransactionState::Idle && !self.uncommitted.is_empty() {
+            let ended = self.end_transaction(outcome.is_ok()).await;
+            outcome = outcome.and(ended.map(drop));
+        }
+        self.is_in_script = false;
+        outcome
+    }
+
+    async fn run_each(&mut self, statements: Vec<Statement>) -> Result<()> {
+        for statement in statements {
             self.restart_statement_timeout();
             let mut portal = Portal::new(&statement, &[], Vec::new())?;
             if !self.fields_of(&mut portal).await?.is_empty() && statement.copy.is_none() {
