@@ -16,7 +16,7 @@ be placed as on 400, so the cluster has 100 one-core machines.
 | Wait | Seen as | Remedy |
 | --- | --- | --- |
 | Lanes that were not cached | Fetches of up to 9 s while the store was busy. Only 96 MiB were preloaded, which left out the top levels. | A node preloads all its lanes, up to an eighth of its cache or 1 GiB. |
-| The listing of `depots`, a table of one file | 1 to 2.2 s until `started`, in 6 of one day's 14 slowest asks. Each had the join, and few were planned without their sample, so we infer the listing. | Beside a large table, a query waits 0.15 s for it. Its exact answer still waits. |
+| The listing of `depots`, a table of one file | 1 to 2.2 s until `started`, in 6 of one day's 14 slowest asks. Each had the join, and few were planned without their sample, so we infer the listing. | Beside a large table, a query waits 0.15 s for it. Its exact answer still waits. **This was [taken back](#the-brief-wait-for-a-listing-was-taken-back).** |
 | One to three nodes that gave the job no thread for 0.4 to 0.7 s | The program loaded and the block cached at 0.06 s, and the first chunk at 0.64 s. No job on over a quarter of the cluster was ever raced. | Wide jobs race too. A lane with one holder has a standby, which preloads it. |
 | One reducer for 50,000 scanners | The state is 3 MB, but 66 nodes' copies were 133 MB, and took it 0.3 to 0.8 s. | A reducer for each 64 MiB of copies, up to 32. |
 | A needless step | The first answer forecast 8 doublings, rightly, and the horizon moved 4. | It goes straight there, if that is at most two lanes for each member. |
@@ -70,6 +70,14 @@ Each remedy alone, in a first form, had one short day on `f14c4411`. None can be
 - **That 16 MiB of copies called for a reducer.** Forecasts of small states are up to ten times too high, so a grouping by depot got five, and one stalled reducer then
   held up all its mappers.
 
+## The brief wait for a listing was taken back
+
+Commit `f11291cd` has it, and so do the figures above. A review found what it cost whenever the small table had changed and its listing took over 0.15 s.
+A detached job, a plain HTTP client and a continuous query's submit got a failure in place of the answer. A query with `--until-error` could stop on the old rows.
+All of those had been right for listings of up to 2 s. With preloading alone beside it, the p99 went only from 2.32 to 2.30 s.
+
+So the listing can be in the tail again. A safe form needs a client that says that it will submit again, and a stop that waits for the listing.
+
 ## The full load, on a quarter of the machines
 
 One default `day` of `bench.scale.fleet` had 80 analysts, four heavy groupings, 200,000 scans a second and six new files. One node was killed, and a machine was lost
@@ -79,5 +87,6 @@ for a reason that we do not know; it may have run out of memory. All 475 jobs an
 ## Left to do
 
 - **A top-k query shuffles 100 to 260 MB for one estimate**, since every group of every lane travels with its moments. Three of them in one rush made the tail of most days.
-- Why a node leaves an opening without a thread for half a second was not found. A late reducer cannot be raced.
+- Why a node leaves an opening without a thread for half a second was not found. By reading, the order of openings may be enough: a job's cost is multiplied by its width,
+  so on a node that a rush keeps busy a wide job goes behind every narrow one. That was not measured. A late reducer cannot be raced.
 - A lane is 10 ms of work, so a level could be on far fewer nodes. That needs larger lanes, and more of the sample in each cache.

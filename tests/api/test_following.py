@@ -428,7 +428,8 @@ def test_an_object_joins_the_only_one_of_its_folder_and_a_cached_copy_does_not_s
         assert "tuesday.csv is gone" in cluster.fail("sql", sql)
 
 
-def test_a_query_of_a_large_table_starts_without_a_slow_listing_of_a_small_one(on_s3, tmp_path):
+def test_a_query_of_a_large_table_waits_for_a_slow_listing_of_a_small_one(on_s3, tmp_path):
+    """Nobody would submit this job again."""
     cluster, s3, proxy = on_s3
     folder_of(tmp_path / "large", {f"{number}.csv": content("csv", [number]) for number in range(LARGE)})
     cluster.add_table("large", tmp_path / "large", sample="off")
@@ -437,14 +438,10 @@ def test_a_query_of_a_large_table_starts_without_a_slow_listing_of_a_small_one(o
     joined = "SELECT sum(n)::BIGINT AS n FROM large JOIN t USING (n)"
     assert answer(cluster, joined) == (1, "")
     s3.write("t/tuesday.parquet", content("parquet", [2]))
-    # Any other query would wait for this listing.
-    proxy.delay_s = 1.7
-    events = cluster.api.watch(cluster.api.submit(joined))
-    assert not next(events)["as_of"]["t"]["current"]
-    proxy.delay_s = 0
-    *_, error = events
-    assert (error["type"], error["code"], error["resubmit"]) == ("error", "table_changed", True)
-    assert answer(cluster, joined) == (3, "")
+    proxy.delay_s = 0.3
+    started, *_, last = cluster.api.watch(cluster.api.submit(joined))
+    assert started["as_of"]["t"]["current"]
+    assert (last["type"], last["rows"]) == ("final", [{"n": 3}])
 
 
 def test_a_job_that_starts_while_its_store_is_down_gives_no_exact_answer_that_lacks_a_file(on_s3):

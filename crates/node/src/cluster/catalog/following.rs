@@ -14,10 +14,8 @@ use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_storage::meta::Put;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::tables::{SnapshotSource, SourceState, Table};
-use futures::future::join;
 use quick_cache::sync::Cache;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
 
 use super::sample_record::SampleRecord;
 use super::single_flight::SingleFlight;
@@ -26,9 +24,6 @@ use super::{Catalog, CatalogEntry, normalised_name, run_blocking};
 
 /// How long a submit waits for an object store to list a small table.
 const POLL_WAIT_MAX: Duration = Duration::from_secs(2);
-/// The same if the query also reads a large table. Its estimates should not wait for a busy store, and its exact answer,
-/// which does wait for the listing, takes longer anyway.
-const POLL_WAIT_BESIDE_LARGE_TABLE: Duration = Duration::from_millis(150);
 
 /// How often a check that somebody waits for looks whether its store is away.
 const OUTAGE_POLL: Duration = Duration::from_millis(50);
@@ -57,18 +52,10 @@ impl Default for Checks {
 }
 
 /// Whether a check may keep its caller waiting for a store that is slow to list.
-#[derive(Clone, Copy)]
-pub(super) enum Patience<'a> {
-    /// The token is cancelled once the same query is found to read a large table.
-    Brief(&'a CancellationToken),
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Patience {
+    Brief,
     Unlimited,
-}
-
-impl Patience<'_> {
-    async fn run_out(self) {
-        let Patience::Brief(has_large_table) = self else { return std::future::pending().await };
-        _ = timeout(POLL_WAIT_MAX, join(has_large_table.cancelled(), sleep(POLL_WAIT_BESIDE_LARGE_TABLE))).await;
-    }
 }
 
 /// The outcome of a check.
@@ -130,16 +117,14 @@ impl Catalog {
         self: &Arc<Self>,
         name: &str,
         entry: &CatalogEntry,
-        patience: Patience<'_>,
+        patience: Patience,
     ) -> Result<Checked, Failure> {
         let (began, table) = (Utc::now(), self.files_of(name, entry.version).await?);
         let (source, path) = (table.source()?, &table.definition().path);
         let checked = if entry.source.is_polled {
-            let polled = tokio::select! {
-                polled = unless_away(&*source, path, self.poll(&table, &entry.source)) => polled,
-                () = patience.run_out(), if source.is_remote() => Err(silence_of(path)),
-            };
-            match polled {
+            let wait = if patience == Patience::Brief && source.is_remote() { POLL_WAIT_MAX } else { Duration::MAX };
+            let poll = timeout(wait, unless_away(&*source, path, self.poll(&table, &entry.source)));
+            match poll.await.unwrap_or_else(|_| Err(silence_of(path))) {
                 Ok(state) if Some(state) == entry.source.state && !table.is_outdated() => Some(entry.clone()),
                 Err(failure) if failure.is_retryable() => return Ok(Checked::Unknown(failure)),
                 _ => unless_away(&*source, path, self.store.unless_away(self.refresh(name))).await?,

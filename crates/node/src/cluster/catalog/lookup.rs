@@ -12,7 +12,6 @@ use firstlight_sql::Tables;
 use firstlight_storage::streams::StreamTable;
 use firstlight_storage::tables::Table;
 use futures::future::try_join_all;
-use tokio_util::sync::CancellationToken;
 
 use super::following::{Checked, Patience};
 use super::{Catalog, CatalogEntry, is_plain};
@@ -66,9 +65,8 @@ impl LatestTables {
 impl Catalog {
     /// The latest versions of those of `names` that exist, and of the streams that continue them.
     pub(crate) async fn latest(self: &Arc<Self>, names: Vec<String>) -> Result<LatestTables, Failure> {
-        let has_large_table = CancellationToken::new();
         let load = async |name: String| {
-            let (pin, freshness, id_pins) = match Box::pin(self.pin_added(&name, &has_large_table)).await? {
+            let (pin, freshness, id_pins) = match Box::pin(self.pin_added(&name)).await? {
                 Some((entry, freshness)) => (Some(entry.pin(name.clone())), Some(freshness), entry.id_pins(&name)),
                 None => (Box::pin(self.snapshot(name)).await?, None, Vec::new()),
             };
@@ -106,22 +104,14 @@ impl Catalog {
     }
 
     /// The entry of an added table that a job which is submitted now is to read.
-    async fn pin_added(
-        self: &Arc<Self>,
-        name: &str,
-        has_large_table: &CancellationToken,
-    ) -> Result<Option<(CatalogEntry, Freshness)>, Failure> {
+    async fn pin_added(self: &Arc<Self>, name: &str) -> Result<Option<(CatalogEntry, Freshness)>, Failure> {
         let (asked, stored_name) = (Utc::now(), name.to_lowercase());
         let Some(entry) = self.entry(&stored_name).await? else { return Ok(None) };
         let is_outdated = self.files_of(name, entry.version).await?.is_outdated();
         let (time, check, entry) = if entry.source.needs_no_check() && !is_outdated {
-            has_large_table.cancel();
             (self.last_current(&entry), SourceCheck::Periodic, entry)
         } else {
-            // A table whose index is out of date cannot do without its check.
-            let unhurried = CancellationToken::new();
-            let patience = Patience::Brief(if is_outdated { &unhurried } else { has_large_table });
-            match self.check(&stored_name, &entry, patience).await? {
+            match self.check(&stored_name, &entry, Patience::Brief).await? {
                 Checked::Entry(entry) => (asked, SourceCheck::AtSubmit, *entry),
                 Checked::Dropped => return Ok(None),
                 Checked::Unknown(failure) if is_outdated => return Err(failure),
