@@ -27,7 +27,7 @@
 //!
 //! 1. **Disjoint.** Two pieces of data are merged only if their labels share no chunk. See `fold` in
 //!    `worker/reducer.rs`, `on_pulled` in `worker/stage_input.rs`, and `Label::join`. The cut itself grows only by
-//!    `Cut::extend`, in `commit` in `coordinator/cuts.rs`.
+//!    `Cut::extend`, in `extend_cut` in `coordinator/parcels.rs`.
 //! 2. **Label equals cut.** State is evaluated only when its label is exactly the cut. See `poll` in
 //!    `worker/reducer.rs`, `start` in `worker/stages.rs`, and `complete` in `worker/stage_input.rs`.
 //! 3. **Same cut.** An answer combines partial results of one cut only. See `on_partial_result` in

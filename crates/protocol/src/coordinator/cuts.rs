@@ -1,7 +1,4 @@
-//! When the cut advances, and by which parcels.
-//!
-//! Invariant: a parcel is committed only if every current reducer holds its slice, it is the next of its map task, and
-//! it starts exactly where the cut ends. So no chunk is committed twice, even if two map tasks have it.
+//! When the cut advances.
 //!
 //! The cut advances only once the last one has been answered, because a reducer cannot undo a merge. It then advances
 //! once a period, and if the state or the cluster is large only some of the map tasks send each time. While the estimate
@@ -14,22 +11,23 @@
 //! estimate, and abandons an estimate rather than keep the exact answer waiting.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::{Cut, NodeId};
+use firstlight_model::Cut;
 
 use super::action::{CoordinatorAction, Verdict};
 use super::answer::AnswerState;
 use super::map_tasks::{self, offers_of};
+use super::parcels::{Parcels, extend_cut, nodes_put_off};
 use super::ramp_up::RampUp;
 use super::refresh::RefreshTimer;
 use super::urging::Urging;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
 use crate::spec::{PLANNED_GAP, REPORT_PERIOD, SENDERS_MAX, STARVED_AFTER};
-use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, Phase, Reason, ReduceTask, Time};
+use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Phase, Reason, ReduceTask, Time};
 
 /// When map output is large, one map task in this many sends for each refresh.
 const LARGE_OUTPUT_SENDS_ONE_IN: usize = 8;
@@ -80,15 +78,6 @@ struct OfferWait {
     probe_at: Option<Time>,
     /// When to stop waiting for the map tasks that have not offered.
     timeout_at: Option<Time>,
-}
-
-/// How many of each map task's offered parcels to commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Parcels {
-    First,
-    /// All those of the tasks that have chunks below the horizon, and none of the others.
-    Due,
-    All,
 }
 
 impl CutAdvancer {
@@ -220,7 +209,9 @@ impl CutAdvancer {
 
         let has_large_output = peers.reports().any(|(_, report)| report.has_large_output);
         let is_queued = state.phase == Phase::Queued;
-        let is_level_awaited = is_wide_opening(state, peers, ramp_up) && now - self.last_answered < WIDE_LEVEL_WAIT;
+        let is_level_awaited = is_wide_opening(state, peers, ramp_up)
+            && now - self.last_answered < WIDE_LEVEL_WAIT
+            && !self.urging.follows_a_recovery();
         let is_due = self.refresh.is_due(now) && !is_level_awaited && (!is_queued || self.urging.is_due(now, state));
         let has_too_little = offered == 0 || !lacking.is_empty();
         let wants_more = is_due && !reaches_end && !self.spec.blocking;
@@ -273,26 +264,7 @@ impl CutAdvancer {
         writer: &mut StateWriter,
         peers: &mut Peers,
     ) -> bool {
-        let state = writer.edit_deferred();
-        let limit = if which == Parcels::First { 1 } else { usize::MAX };
-        let put_off = nodes_put_off(state, peers, ramp_up);
-        let is_due = |task: &MapTask| ramp_up.is_due(task) && !put_off.contains(&task.node);
-        let tasks = state.advancing().filter(|task| which == Parcels::All || is_due(task));
-        let mut offers: BTreeMap<MapTaskId, &[Offer]> =
-            tasks.map(|task| (task.id, offers_of(task, state, peers))).collect();
-        let mut parcels = Vec::new();
-        for task in &mut state.map_tasks {
-            for offer in offers.remove(&task.id).unwrap_or_default().iter().take(limit) {
-                // `Cut::extend` refuses a parcel whose chunks another map task has just committed.
-                if offer.index != task.committed_parcels || !state.commit.cut.extend(&offer.label) {
-                    break;
-                }
-                state.commit.totals += offer.totals;
-                parcels.push(ParcelId { map_task: task.id, index: offer.index });
-                task.committed_parcels += 1;
-                task.todo = task.todo.minus(&offer.label);
-            }
-        }
+        let parcels = extend_cut(writer.edit_deferred(), which, ramp_up, peers);
         if parcels.is_empty() {
             return false;
         }
@@ -368,19 +340,6 @@ impl CutAdvancer {
     }
 }
 
-/// The starved nodes whose large parcels a refresh leaves out, so long as other nodes map. Such a node is about to lose
-/// its reducers, and their rebuild would have to map again what it had committed.
-fn nodes_put_off(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> BTreeSet<NodeId> {
-    if ramp_up.is_under_way() || state.window_progress.is_some() || state.commit.seq == 0 {
-        return BTreeSet::new();
-    }
-    let is_put_off = |&node: &NodeId| {
-        peers.health().is_starved(node) && peers.report(node).is_some_and(|it| it.has_large_output && !it.lacks_room)
-    };
-    let nodes = BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node).filter(is_put_off));
-    if state.unspeculated().any(|task| !nodes.contains(&task.node)) { nodes } else { BTreeSet::new() }
-}
-
 fn is_wide_opening(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> bool {
     matches!(state.phase, Phase::Opening { .. }) && ramp_up.is_in_sample() && peers.is_wide()
 }
@@ -393,7 +352,7 @@ fn mapping_lacks_room(state: &JobState, peers: &Peers) -> bool {
 mod tests {
     use super::*;
     use crate::coordinator::fixtures::{at, batch_spec, chunks, node, peers, report_of, stored_writer};
-    use crate::{ChunkTotals, MapPurpose};
+    use crate::{ChunkTotals, MapPurpose, Offer};
 
     #[test]
     fn chunks_that_two_map_tasks_offer_are_committed_once() {
