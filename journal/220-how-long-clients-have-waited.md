@@ -78,7 +78,7 @@ They now have 6 s of grace. Each row below is two runs, five side by side on 32 
 | 55%; 4.5 s | **none in 55**, 11.7 | 8.0, 7.6 |
 
 An earlier start leaves more margin, but would make every refresh in a long queue overdue, and so undo the cap of 15%. **In one run, at least one job never had an estimate.** That run kept
-no events or logs, and the cause is unknown, so [the bug](bugs/jobs-answers-are-late-under-80-analysts.md) stays open.
+no events or logs, so its cause is not known. [A refused submit looks the same](bugs/jobs-answers-are-late-under-80-analysts.md), and the bug stays open.
 
 ## What is left
 

@@ -21,4 +21,9 @@ other work shared (a load average of about 50 to 75). It passed once. In the oth
 12.4 s for a refresh. It has not run on cores of its own. Its limits and load are unchanged, and it is still an expected failure, which is not strict.
 
 Then [refreshes were scheduled by how long clients have waited](../220-how-long-clients-have-waited.md). On cores of their own, ten runs with five settings had no refresh over 9.2 s.
-But in one of them a job had no estimate after 55 s. The test does not retry a submit, so one refusal would look like that. The next step is to repeat the test until that recurs, and to read that client's error and its nodes' logs.
+But in one of them a job had no estimate after 55 s. That run kept no errors.
+
+The same load then ran 12 times for 25 s, on a lightly optimised build and shared cores, with each client's error kept. In nine runs no client met an error, and every job had an estimate within 19.2 s.
+Five of those had a refresh of 10.8 to 14.0 s. In the other three the machine's load passed 150, and etcd took over 2 s to answer. A submit then got 503,
+which the test's client does not repeat, so it waited to the end with no job. That is the likely cause, though it is not proven for the first run. Reading the run queue showed no lost wake-up.
+The test's message now has the clients' errors.

@@ -16,7 +16,7 @@ between two writes of the job state counts for at most 5 s. No test of real proc
 
 That was not enough. On a busy machine the same fault test failed in the same way: three nodes of five were killed, and a cancelled job with
 large state counted no step for 30 s. Why its recovery was so slow was not traced; [a rebuild on a busy survivor](jobs-rebuild-stays-on-a-busy-survivor.md)
-would explain it. So the limit of 30 s is gone, and the wait is now always 2 minutes.
+would explain it. So the limit of 30 s is gone, and the wait is now 2 minutes, or [10 s for a job that has shuffled 2 GiB](../211-planning-and-stopping-in-a-rush.md).
 
 **Cost.** Such a cancel can take 2 minutes, as it now does if its computation never ends, and as long again as etcd is away.
 

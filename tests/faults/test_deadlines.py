@@ -223,7 +223,9 @@ def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts
         ]
         time.sleep(55)
         waits = [client.waits() for client in clients]
-    assert [each for each in waits if each[0] > FIRST_ESTIMATE_S or max(each[1:], default=0) > REFRESH_S] == []
+        errors = [client.error for client in clients if client.error]
+    late = [each for each in waits if each[0] > FIRST_ESTIMATE_S or max(each[1:], default=0) > REFRESH_S]
+    assert late == [], f"a submit that is refused is not repeated, and the clients met these errors: {errors}"
 
 
 @pytest.mark.parametrize("seconds", [4, pytest.param(1, id="control")])
