@@ -70,6 +70,12 @@ Each remedy alone, in a first form, had one short day on `f14c4411`. None can be
 - **That 16 MiB of copies called for a reducer.** Forecasts of small states are up to ten times too high, so a grouping by depot got five, and one stalled reducer then
   held up all its mappers.
 
+## Holding refreshes back, on real processes
+
+A review ran a rare filter six times on 24 nodes of one machine, with a sample of 45 million rows and `every` at 0.2 s. In four runs two nodes were frozen for 5 s.
+Every estimate within the sample rested on whole levels, no gap was over 3.5 s, and every exact answer matched DuckDB's. It says nothing of the gain.
+The wait also came on top of a recovery, whose answer is no news to a client, so a job that has just recovered now skips it.
+
 ## The brief wait for a listing was taken back
 
 Commit `f11291cd` has it, and so do the figures above. A review found what it cost whenever the small table had changed and its listing took over 0.15 s.
