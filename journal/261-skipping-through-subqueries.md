@@ -32,6 +32,9 @@ The other options were weighed by reading.
 The value goes in after the optimiser, so a query's digest and edition do not change, and nodes need no data to derive the same plan. The
 cost is that nothing is optimised again, so `constants` folds and moves the few conditions itself. If the search gives up, the query runs as before.
 
+Those reads at first held up a submit for as long as the store was away, which `test_a_join_outlives_a_long_outage_of_the_store` caught. After 5 s, a further attempt now
+plans without them. The 0.5 s after which the planning sample is skipped would be too soon: a cold block of S3 can take that long.
+
 ## A dimension's keys
 
 They become a real filter, so that samples, stages, mappers and receipts need know nothing of them. A filter costs something for each row, so it

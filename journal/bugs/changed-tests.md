@@ -172,3 +172,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` loses its excuse. `tests/faults/test_long_merges.py` gains the mark `measured`, and `crates/sim/tests/stories/deaths.rs::nodes_that_come_back_relieve_a_busy_survivor_of_a_rebuild` loses its mark. No limit or workload changed. Awaiting a second reader.
 - `crates/protocol/src/scheduling/tests.rs` demanded that 500 refreshes take 40% of a node. [Now](../220-how-long-clients-have-waited.md) it demands that they take 15%, and that an overdue one has its own floor. Awaiting a second reader.
 - `tests/faults/test_cancellation.py::INTRICATE`, for the two tests that planning stops: it was slow to plan because each use of an alias planned it again, which [the binder](../251-one-binder.md) has ended. It is now slow because the place of its error is searched for. What the tests demand is unchanged. Awaiting a second reader.
+- `tests/api/test_following.py::test_a_lost_file_fails_by_name_only_the_queries_that_need_it`: its subquery looks for a value that only the lost file holds. It had looked for one in another file, which [now skips the lost one](../261-skipping-through-subqueries.md) and answers rightly. Awaiting a second reader.

@@ -327,7 +327,8 @@ def test_a_lost_file_fails_by_name_only_the_queries_that_need_it(cluster, tmp_pa
     folder_of(tmp_path, {f"day=3/3.{suffix}": content(suffix, [7])})
     assert f"{lost} is gone" in cluster.fail("sql", SUM)
     assert f"{lost} is gone" in cluster.fail("sql", SUM, until_error="50%")
-    assert f"{lost} is gone" in cluster.fail("sql", "SELECT count(*) FROM t WHERE day = 0 AND n IN (SELECT n FROM t)")
+    in_lost_file = "SELECT count(*) FROM t WHERE day = 0 AND n + 9 IN (SELECT n FROM t)"
+    assert f"{lost} is gone" in cluster.fail("sql", in_lost_file)
     assert lost in cluster.firstlight.attempt("table", "list", cluster=cluster.urls).stderr
     cluster.run("table", "wait", "t")
     assert answer(cluster, f"{SUM} WHERE day <> 1") == (5057, "")

@@ -153,7 +153,8 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
 
 /// Like [`with_best_sample`], after putting into a batch query the values that can be read for it now.
 fn with_constants(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
-    let (query, constants) = Constants::find(query)?;
+    let (query, constants) =
+        if request.skip_constants { (query, Constants::default()) } else { Constants::find(query)? };
     let (query, mut plan) = with_best_sample(request, query, tables)?;
     constants.store_in(&mut plan, tables);
     Ok((query, plan))

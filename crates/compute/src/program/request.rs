@@ -20,6 +20,8 @@ pub struct Request {
     pub threads: u32,
     /// Whether to plan without reading a sample of the tables, at the price of a worse estimate of the state's size.
     pub skip_planning_sample: bool,
+    /// Whether to plan without reading subqueries' values and joins' keys, at the price of skipping fewer blocks.
+    pub skip_constants: bool,
 }
 
 impl Request {

@@ -51,6 +51,8 @@ const CACHED_SAMPLE_TIMEOUT: Duration = Duration::from_millis(50);
 /// How much longer to wait for a planner that is not seen to wait for a store. It is probably only short of processor time,
 /// and a second attempt would take more of that, for a worse plan.
 const BUSY_PLANNER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long to wait for the values by which a query skips blocks. It is long, since without them it may read a hundred times as much.
+const CONSTANTS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The processor time that planning may take. A query that is being planned is in no listing, and only its own client
 /// can stop it, so it must end by itself.
@@ -206,6 +208,7 @@ impl Planner {
             placement: members.placement(),
             threads,
             skip_planning_sample: false,
+            skip_constants: false,
         })
     }
 
@@ -274,8 +277,8 @@ impl Planner {
 
         let may_wait = latest.tables.values().any(|table| table.is_remote());
         let (latest, store_waits) = (Arc::new(latest), Arc::new(Notify::new()));
-        let plan = async |skip_planning_sample| {
-            let request = Request { skip_planning_sample, ..request.clone() };
+        let plan = async |skip_planning_sample, skip_constants| {
+            let request = Request { skip_planning_sample, skip_constants, ..request.clone() };
             let (latest, store_waits) = (latest.clone(), store_waits.clone());
             let turn = self.turns.turn(&self.pool, &request.user, may_wait).await;
             let priority = turn.priority();
@@ -293,11 +296,18 @@ impl Planner {
                 sleep(PLANNING_SAMPLE_TIMEOUT - CACHED_SAMPLE_TIMEOUT).await;
             }
             _ = timeout(BUSY_PLANNER_TIMEOUT, store_waits.notified()).await;
-            plan(true).await
+            plan(true, false).await
+        };
+        // A submit must be accepted while the store is away, so a last attempt reads nothing at all.
+        let without_reading = async {
+            sleep(CONSTANTS_TIMEOUT).await;
+            store_waits.notified().await;
+            plan(true, true).await
         };
         let planned = tokio::select! {
-            planned = plan(false) => planned,
+            planned = plan(false, false) => planned,
             planned = without_sample, if may_wait => planned,
+            planned = without_reading, if may_wait => planned,
         };
         Ok((planned?, windows))
     }

@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use crate::scheduler::{Pool, Priority};
 
 /// How many of a user's tasks may wait for an object store at once, each on a thread of its own. A user may have 64
-/// submits being planned, and the attempt that races a slow one must not wait for it.
-const WAITING_TASKS_MAX: usize = 128;
+/// submits being planned, and the two attempts that race a slow one must not wait for it.
+const WAITING_TASKS_MAX: usize = 192;
 
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 

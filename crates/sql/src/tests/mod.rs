@@ -179,6 +179,7 @@ fn request(sql: &str, options: Options) -> Request {
         placement: Default::default(),
         threads: 16,
         skip_planning_sample: false,
+        skip_constants: false,
     }
 }
 
