@@ -31,6 +31,8 @@ impl SinkMetrics {
     pub(crate) fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("sink");
         registry.register("windows", "Windows that sinks have sent from here", self.windows.clone());
+        // An alert can be checked against a node that has no sink, which shows a zero with an empty label.
+        self.set_failing("", false);
         registry.register("failing", "Whether a sink's last attempt here failed", self.failing.clone());
     }
 }
