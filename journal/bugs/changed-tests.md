@@ -174,3 +174,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/protocol/src/scheduling/tests.rs` demanded that 500 refreshes take 40% of a node. [Now](../220-how-long-clients-have-waited.md) it demands that they take 15%, and that an overdue one has its own floor. A second reader agreed: the shares are still exact, and 15% is the design's limit.
 - `tests/api/test_following.py::test_a_query_of_a_large_table_waits_for_a_slow_listing_of_a_small_one` replaces a test, never released, that demanded `table_changed` there. [That behaviour was taken back](../210-what-a-wide-opening-waits-for.md), and it demands the right answer.
 - `tests/faults/test_cancellation.py::INTRICATE`, for the two tests that planning stops: it was slow to plan because each use of an alias planned it again, which [the binder](../251-one-binder.md) has ended. It is now slow because the place of its error is searched for. What the tests demand is unchanged. Awaiting a second reader.
+- `tests/api/test_following.py::test_a_lost_file_fails_by_name_only_the_queries_that_need_it`: its subquery looks for a value that only the lost file holds. It had looked for one in another file, which [now skips the lost one](../261-skipping-through-subqueries.md) and answers rightly. Awaiting a second reader.
