@@ -166,9 +166,10 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_kafka.py` (`no_window_closes_without_the_records_of_a_new_partition`, `offsets_that_expire_unread_stop_the_stream`) and `tests/external/test_topic_history.py`: they demanded that a stream stop when its topic gains a partition. A stream now follows it. The first window must hold the new partition's record, the table must hold it as on time, and a halt for lost offsets must outlast the growth. The warning on a stopped stream's answers, which the last of them also checked, is demanded by `test_changing_topics.py`. Awaiting a second reader.
 - With [views and saved tables](../260-views-and-saved-tables.md), `tests/sql/test_sql.py` demands that `DROP TABLE` of an added table name `table drop`, and refuses `CREATE INDEX` in place of `CREATE TABLE ... AS`. `tests/api/test_postgres_tools.py` demands that a temporary view be read in its own session, and the table in another, where it demanded a refusal. Awaiting a second reader.
 - `tests/streams/test_across_windows.py` demanded that every function across windows be refused. [Those that look back in the order of the windows now run](../280-alerts.md), so seven of its twelve refusals became checks of values, against DuckDB or by hand. The other five stay, with nine new ones. The test that read such values from the table of windows went, since `test_windows.py` queries that table. Awaiting a second reader.
-- `tests/api/test_dashboards.py::test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone`: it demanded that 13 queries be refused outside UTC. It now demands the answer in Tokyo of 11, and still the refusal of the two that go to the catalog. Awaiting a second reader.
-- `tests/sql/test_sql.py::REFUSALS`, `tests/sql/slt/casts.slt` and `crates/sql/src/tests/planning.rs::what_cannot_be_repeated_or_is_not_a_query_is_refused`: `string_agg`, `array_agg`, `DISTINCT ON` and a cast to `JSON` were to be refused, and now run. `test_ordered_aggregates.py` and `test_builtins.py` demand DuckDB's answers and a fixed order of ties. `first_value` is still refused, with other advice. Awaiting a second reader.
+- `tests/api/test_dashboards.py::test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone`: it demanded that 13 queries be refused outside UTC. It now demands the answer in Tokyo of 11, and still the refusal of the two that go to the catalog. Second reader, by reading: reversed by decision. All 13 queries stay. Each of the 11 demands its rows, and that of `current_date` is reworded to be checkable.
+- `tests/sql/test_sql.py::REFUSALS`, `tests/sql/slt/casts.slt` and `crates/sql/src/tests/planning.rs::what_cannot_be_repeated_or_is_not_a_query_is_refused`: `string_agg`, `array_agg`, `DISTINCT ON` and a cast to `JSON` were to be refused, and now run. `test_ordered_aggregates.py` and `test_builtins.py` demand DuckDB's answers and a fixed order of ties. `first_value` is still refused, with other advice. Second reader, by reading: reversed by decision. Each refusal that went has a check of values, and a number or a list as `JSON` is still refused.
 - `tests/faults/test_membership.py::test_another_build_neither_joins_nor_resumes_a_job` demanded that a node of another build not start, and that a batch job fail under it. [Builds may now share a cluster](../282-rolling-upgrades.md). `tests/faults/test_rolling_upgrade.py` demands instead that such a node map no chunk of the other's job, nor take it over when its coordinator dies; and it still demands the same failure once the old build is gone, and that a node of another stored format is refused. Awaiting a second reader.
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` loses its excuse. `tests/faults/test_long_merges.py` gains the mark `measured`, and `crates/sim/tests/stories/deaths.rs::nodes_that_come_back_relieve_a_busy_survivor_of_a_rebuild` loses its mark. No limit or workload changed. Awaiting a second reader.
 - `crates/protocol/src/scheduling/tests.rs` demanded that 500 refreshes take 40% of a node. [Now](../220-how-long-clients-have-waited.md) it demands that they take 15%, and that an overdue one has its own floor. Awaiting a second reader.
-- `tests/faults/test_cancellation.py::INTRICATE`, for the two tests that planning stops: it was slow to plan because each use of an alias planned it again, which [the binder](../251-one-binder.md) has ended. It is now slow because the place of its error is searched for. What the tests demand is unchanged. Awaiting a second reader.
+- `tests/faults/test_cancellation.py::INTRICATE`, for the two tests that planning stops: it was slow to plan because each use of an alias planned it again, which [the binder](../251-one-binder.md) has ended. It is now slow because the place of its error is searched for. What the tests demand is unchanged. Second reader, by reading and running it: as strict. Both tests still wait for a second of planning, and allow 2 s after it. They tell nothing if the search ever takes under 3 s.
+- `tests/sql/test_ordered_aggregates.py::test_a_list_of_over_a_gibibyte_is_refused` was a case that demanded the message of the lists' limit, but its rows can meet the node's memory limit first, as they did in one run. It now accepts either refusal, and a unit test in `aggregate/collections.rs` demands that message for the same list. Awaiting a second reader.

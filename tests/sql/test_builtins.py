@@ -4,6 +4,7 @@ from datetime import datetime
 
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 DOCUMENTS = [
@@ -48,6 +49,8 @@ BOTH = f"{rows('j', DOCUMENTS)}, {rows('p', PATHS)}"
     precedence=f"""SELECT j ->> 'k' || '!', (j -> 'a' -> 'b' ->> 1)::DOUBLE + 1 FROM {rows("j", DOCUMENTS)}
         WHERE j ->> 'k' <> ''""",
     validity="SELECT s, json_valid(s), TRY_CAST(s AS JSON) FROM t",
+    cast_of_a_member="""SELECT TRY_CAST(j -> 'a' AS INT), (j -> 'b')::DATE, (j -> 'c')::INT, (j -> 'a')::VARCHAR
+        FROM (SELECT '{"a": "5", "b": "2024-01-01", "c": null}' j)""",
     not_json="SELECT s ->> 'a' FROM t",
     cast_of_no_json="SELECT s::JSON FROM t",
     extract_a_match=r"""SELECT regexp_extract(s, '\d'), regexp_extract(s, '(a)(x)?', 2), regexp_extract(s, 'a', 3),
@@ -59,6 +62,7 @@ BOTH = f"{rows('j', DOCUMENTS)}, {rows('p', PATHS)}"
     printf="""SELECT printf('%5s|%-4d|%06.2f|%x|%e|%g|%%|%,d|%s|%s', s, x, x / 8, id, id * 1.5, id / 10, id * 123456,
         dt, k > 1),
         printf('%03d', id, s), printf('plain') FROM t""",
+    printf_of_wide_letters="SELECT printf('%.1s|%5s|%-4.2s|%9s', 'éa', 'é', 'é' || s, k > 1) FROM t",
     printf_of_another_type="SELECT printf('%d', s) FROM t",
     printf_of_too_few="SELECT printf('%d %d', id) FROM t",
     like_escape=r"SELECT s LIKE 'a!_%' ESCAPE '!', 'a\!' LIKE 'a\!!' ESCAPE '!', s NOT ILIKE '#A_b' ESCAPE '#' FROM t",
@@ -90,6 +94,17 @@ def test_a_function_is_duckdbs(judge, sql):
     judge.check(sql)
 
 
+@known_bug("sql-new-forms-differ-rarely", match="got|answered")
+@cases(
+    hour_past_midnight="SELECT make_timestamp(2024, 1, 1, 25, 0, 0)",
+    leap_second="SELECT try_strptime('23:59:60', '%H:%M:%S')",
+    empty_match_after_a_match="SELECT regexp_extract_all('aab', 'a*')",
+    member_cast_later="""SELECT TRY_CAST(a AS INT) FROM (SELECT '{"a": "5"}' -> 'a' AS a)""",
+)
+def test_a_rare_value_is_duckdbs(judge, sql):
+    judge.check(sql)
+
+
 def test_the_spellings_of_trino_spark_and_mysql_are_understood(judge):
     sql = """SELECT date_add('hour', 2, ts), dateadd(day, -1, dt), date_sub(dt, 31), add_months(dt, 1),
         datediff(dt, DATE '2024-01-01'), timestampdiff(month, dt, DATE '2024-03-30'),
@@ -110,6 +125,7 @@ def test_json_may_be_nested_to_any_depth(judge):
         ("SELECT s ->> 'a' FROM t", "TRY_CAST(x AS JSON)"),
         ("SELECT id ->> 'a' FROM t", "takes JSON as text"),
         ("SELECT printf('%999999999d', id) FROM t", "4 KiB"),
+        ("SELECT printf('%99999999999s', s) FROM t", "4 KiB"),
         ("SELECT strptime(s, '%Q') FROM t", "%Q is not supported"),
         ("SELECT ts AT TIME ZONE ('Mars/' || s) FROM t", "not a time zone"),
     ],

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 IN_STAGES = pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in stages"])
@@ -25,6 +26,9 @@ def check_with_names(judge, sql: str, **options) -> None:
     from_then_select="FROM t SELECT k, count(*) WHERE id > 1 GROUP BY k ORDER BY k",
     from_everywhere="""WITH a AS (FROM u WHERE y > 5) FROM (FROM a WHERE k = 1 UNION ALL FROM u WHERE k = 2) b
         WHERE EXISTS (FROM t WHERE t.k = b.k) ORDER BY id""",
+    from_after_names="""SELECT substring(name FROM 2), trim(name FROM 'axb') AS except
+        FROM (SELECT s AS name FROM t) ORDER BY ALL""",
+    from_after_quantifiers="FROM (FROM u UNION ALL BY NAME FROM u) ORDER BY ALL",
     other_froms="SELECT extract(day FROM dt), k IS DISTINCT FROM x, substring((s) FROM 2) FROM t ORDER BY id",
 )
 def test_a_clause_is_duckdbs(judge, sql):
@@ -55,6 +59,7 @@ def test_a_clause_is_duckdbs(judge, sql):
     columns="SELECT count(COLUMNS(*)) FROM t",
     columns_by_pattern="""SELECT k, max(COLUMNS('^(x|id)$')) + 1 AS "top_\\0" FROM t GROUP BY ALL""",
     columns_but_some="SELECT COLUMNS(* EXCLUDE (s, ts)) IS NULL FROM t WHERE COLUMNS('^[kx]') > 0",
+    columns_but_one_tables="SELECT COLUMNS(* EXCLUDE (u.id, t.k)) FROM t JOIN u ON t.id = u.k",
     columns_of_a_join="SELECT count(COLUMNS(*)) FROM (SELECT k, x FROM t) a FULL JOIN (SELECT k, y FROM u) b USING (k)",
 )
 def test_a_table_has_duckdbs_rows_and_columns(judge, sql, small_rows):
@@ -76,6 +81,17 @@ def test_a_table_has_duckdbs_rows_and_columns(judge, sql, small_rows):
 )
 def test_an_asof_join_is_duckdbs(judge, sql, small_rows):
     judge.check(sql, small_rows=small_rows)
+
+
+def test_keys_that_are_equal_as_floats_give_an_asof_join_one_match(judge):
+    sql = """SELECT count(*) FROM t ASOF JOIN (SELECT id, 9007199254740992 + id % 2 AS large FROM u) b
+        ON (t.id * 0 + 9007199254740992)::DOUBLE = b.large AND t.id >= b.id"""
+    assert judge.ask(sql) == [(8,)]
+
+
+@known_bug("sql-new-forms-differ-rarely", match="'K'")
+def test_unpivot_names_a_column_as_its_table_spells_it(judge):
+    judge.check("FROM u UNPIVOT (v FOR name IN (K, y))")
 
 
 @IN_STAGES

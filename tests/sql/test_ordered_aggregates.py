@@ -40,6 +40,7 @@ IN_STAGES = pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in s
     over_windows="""SELECT id, arg_max(s, id) OVER w, arg_min(x, dt) OVER (PARTITION BY k), first(x) OVER w,
         last(x) OVER w,
         list(x) OVER w, string_agg(s) OVER (ORDER BY id) FROM t WINDOW w AS (ORDER BY id ROWS 2 PRECEDING)""",
+    null_keys_over_a_window="SELECT id, arg_max(id, (k, id)) OVER (ORDER BY id), arg_min(id, (x, -id)) OVER () FROM t",
     regression="""SELECT k, regr_slope(x, id), regr_intercept(x, id), regr_r2(x, id), regr_count(x, id),
         regr_avgx(x, id),
         regr_avgy(x, id), regr_sxx(x, id), regr_syy(x, id), regr_sxy(x, id), regr_r2(k, id) FROM t GROUP BY k""",
@@ -113,11 +114,17 @@ def test_ties_are_broken_by_the_values_on_any_cluster(firstlight, tmp_path, judg
         ("SELECT list(DISTINCT s ORDER BY id) FROM t", "only by its own value"),
         ("SELECT arg_max(s) FROM t", "the key to rank it by"),
         ("SELECT mode(x) OVER () FROM t", "Aggregate in a subquery"),
+        ("SELECT arg_max(s, to_months(k) + to_days(x)) OVER () FROM t", "epoch(x)"),
         ("SELECT first_value(x) FROM t", "first(x ORDER BY t)"),
         ("SELECT histogram(x) FROM t", "GROUP BY"),
         ("SELECT DISTINCT ON (k) k FROM t ORDER BY ALL", "List the columns"),
-        ("SELECT len(list(repeat('x', 400))) FROM scans a, scans b, t", "over 1 GiB"),
     ],
 )
 def test_what_is_refused_comes_with_advice(judge, sql, advice):
     assert advice in judge.ask(sql)
+
+
+def test_a_list_of_over_a_gibibyte_is_refused(judge):
+    """Which of two limits it meets first depends on how its rows are batched."""
+    refusal = judge.ask("SELECT len(list(repeat('x', 400))) FROM scans a, scans b, t")
+    assert "over 1 GiB" in refusal or "ran out of memory" in refusal

@@ -32,6 +32,11 @@ def times(judge, tmp_path_factory):
         TRY_CAST(z AS DATE) FROM times""",
     casts_to_instants="""SELECT ts::TIMESTAMPTZ, dt::TIMESTAMPTZ, s::TIMESTAMPTZ, (s || '+02')::TIMESTAMPTZ,
         TRY_CAST(s || '?' AS TIMESTAMPTZ), TIMESTAMPTZ '2026-07-01 12:00:00' FROM times""",
+    text_in_utc="SELECT (s || 'Z')::TIMESTAMPTZ FROM times WHERE z >= '2026-03-08T00:00:00Z'",
+    asof_over_a_skipped_hour="""SELECT i, since
+        FROM (SELECT i, TIMESTAMPTZ '2026-03-08 06:00:00+00' + to_minutes(i * 10) z FROM range(15) r(i))
+        ASOF JOIN (VALUES (TIMESTAMP '2026-03-08 02:40:00'), (TIMESTAMP '2026-03-08 03:10:00')) b(since)
+        ON z >= since""",
     fields="""SELECT z, hour(z), day(z), minute(z), dayname(z), extract(isodow FROM z), epoch(z), epoch_ms(z),
         last_day(z) FROM times""",
     local_times="SELECT ts, hour(ts), date_trunc('day', ts), ts + INTERVAL 1 DAY, ts::VARCHAR, epoch(ts) FROM times",

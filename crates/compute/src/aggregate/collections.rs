@@ -52,3 +52,22 @@ pub(super) fn modes(lists: &Lists, encoding: &Encoding) -> Result<ArrayRef> {
     let entries: UInt32Array = lists.offsets.windows(2).map(commonest).collect();
     encoding.decode(&take(&lists.values, &entries, None).map_err(failure)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{BinaryArray, Int64Array};
+    use arrow::datatypes::DataType;
+
+    use super::*;
+
+    #[test]
+    fn a_value_that_is_repeated_beyond_the_limit_is_refused_before_it_is_copied() {
+        let repeated = |count: i64| {
+            let values = Arc::new(BinaryArray::from_iter_values([[0u8; 400]]));
+            let stored = Lists { offsets: vec![0, 1], values, counts: Some(Int64Array::from(vec![count])) };
+            lists(&stored, &Encoding::of(&DataType::Binary).unwrap())
+        };
+        assert_eq!(repeated(3).unwrap().as_list::<i32>().value_length(0), 3);
+        assert!(matches!(repeated(2_880_000), Err(Failure::Permanent(why)) if why.contains("over 1 GiB")));
+    }
+}

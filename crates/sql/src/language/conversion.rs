@@ -238,7 +238,8 @@ fn split_zone(text: &str) -> (&str, &str) {
 /// Whether the text of a timestamp names its zone or its offset.
 pub(super) fn has_offset(text: &str) -> bool {
     let (_, zone) = split_zone(text);
-    !zone.is_empty()
+    // Arrow reads a `Z` itself, so it is not split off.
+    !zone.is_empty() || text.trim_end().ends_with(['Z', 'z'])
 }
 
 fn in_iso_form(text: &str) -> Cow<'_, str> {

@@ -41,6 +41,14 @@ pub(super) fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
         }
         Expr::WindowFunction(call) => {
             let ranks = call.params.distinct || matches!(call.fun.name(), "min" | "max" | "median" | "percentile_cont");
+            // `arg_max` and `arg_min` rank a struct of their keys and, last, their value.
+            for argument in call.params.args.iter().filter(|_| ranks) {
+                if let Expr::ScalarFunction(row) = argument.clone().unalias()
+                    && row.name() == "named_struct"
+                {
+                    check_keys(row.args.iter().rev().skip(1), schema)?;
+                }
+            }
             let order = call.params.order_by.iter().map(|key| &key.expr);
             check_keys(call.params.args.iter().filter(|_| ranks).chain(order).chain(&call.params.partition_by), schema)
         }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, ObjectName, Select, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions,
+    Expr, Ident, Select, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::tokenizer::Span;
 
@@ -73,12 +73,9 @@ fn star_in<'a>(item: &'a SelectItem, all: &'a [Column]) -> Option<(&'a WildcardA
         _ => return None,
     };
     let excluded = using::take_excluded(&mut star.clone());
-    let names = |name: &ObjectName, column: &Column| {
-        let table = name.0.iter().rev().nth(1).and_then(|part| part.as_ident()).map(|table| &*table.value);
-        macros::last_part(name) == column.name && is_of(column, table)
+    let is_shown = |column: &&Column| {
+        is_of(column, table.as_deref()) && !excluded.iter().any(|name| columns::is_named(column, name))
     };
-    let is_shown =
-        |column: &&Column| is_of(column, table.as_deref()) && !excluded.iter().any(|name| names(name, column));
     Some((star, all.iter().filter(is_shown).collect()))
 }
 

@@ -169,7 +169,11 @@ fn over_a_window(call: &Call<'_>, name: &str, needed: &[&Expr], comma: &Expr) ->
         ("string_agg", &[value]) => call.of_function(name, &[value, comma], &[]),
         ("string_agg", &[value, separator]) if written != name => call.of_function(name, &[value, separator], &[]),
         ("arg_max" | "arg_min", &[value, key]) if !call.is_distinct => {
-            let pair = expression("named_struct('key', $1, 'value', $2)", &[key, value])?;
+            // DataFusion would take a NULL in a row of keys as equal to any value, and not as the greatest.
+            let parts = if let Expr::Tuple(parts) = key { &parts[..] } else { std::slice::from_ref(key) };
+            let keys = (2..parts.len() + 2).map(|n| format!("'no{n}', (${n}) IS NULL, 'key{n}', ${n}, "));
+            let pair = format!("named_struct({}'value', $1)", String::from_iter(keys));
+            let pair = expression(&pair, &Vec::from_iter([value].into_iter().chain(parts)))?;
             expression("get_field($1, 'value')", &[&call.of_function(&name["arg_".len()..], &[&pair], needed)])?
         }
         ("first" | "last" | "arg_max" | "arg_min" | "mode" | "percentile_approx", _) => {

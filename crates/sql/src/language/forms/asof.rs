@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, plan_err};
 use datafusion::functions_window::lead_lag::lead_udwf;
@@ -12,7 +13,7 @@ use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Filter, Join, JoinConstraint, LogicalPlan, Operator, Window, WindowFrame,
-    binary_expr, ident,
+    binary_expr, cast, ident,
 };
 use datafusion::sql::sqlparser::ast::{self, JoinOperator, Spanned, TableFactor, TableWithJoins, Value};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -20,7 +21,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::templates::{self, keywords};
 use crate::error::Error;
 use crate::language::build::{Names, columns_of, project, with_input};
-use crate::language::ordering;
+use crate::language::{ordering, zones};
 
 pub(super) const MARK: &str = "asof join";
 
@@ -111,7 +112,19 @@ fn without_mark(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
 }
 
 fn range_join(join: &Join, right: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
-    let comparisons = comparisons_of(join)?;
+    let mut comparisons = comparisons_of(join)?;
+    // The right table must be ordered by the values that are compared, which a cast may merge or put in another order.
+    for BinaryExpr { left: own, right: other, .. } in &mut comparisons {
+        let compared = match (own.get_type(join.left.schema())?, other.get_type(right.schema())?) {
+            (own, written) if written.is_string() && !own.is_string() => {
+                return plan_err!("In an ASOF JOIN, cast {other} from text to the type that it is compared with");
+            }
+            (own, exact) if own.is_floating() && (exact.is_integer() || exact.is_decimal()) => own,
+            (DataType::Timestamp(_, Some(_)), DataType::Timestamp(unit, None)) => zones::converted_type(unit, false),
+            _ => continue,
+        };
+        **other = cast(std::mem::take(other), compared);
+    }
     let (keys, orders): (Vec<_>, Vec<_>) =
         comparisons.iter().partition(|it| matches!(it.op, Operator::Eq | Operator::IsNotDistinctFrom));
     let [
@@ -124,12 +137,6 @@ fn range_join(join: &Join, right: LogicalPlan, names: &Names) -> Result<LogicalP
     else {
         return plan_err!("{USAGE}");
     };
-    for BinaryExpr { left: own, right: other, .. } in &comparisons {
-        // The right table would be put in the order of its text, and then compared as something else.
-        if other.get_type(right.schema())?.is_string() && !own.get_type(join.left.schema())?.is_string() {
-            return plan_err!("In an ASOF JOIN, cast {other} from text to the type that it is compared with");
-        }
-    }
     let mut lead = WindowFunction::new(lead_udwf(), vec![(**since).clone()]);
     lead.params.partition_by = keys.iter().map(|key| (*key.right).clone()).collect();
     lead.params.order_by = vec![since.clone().sort(matches!(op, Operator::GtEq | Operator::Gt), false)];

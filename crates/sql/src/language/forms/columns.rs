@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
-    ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Query, Select,
-    SelectItem, Spanned, Visit, VisitMut, Visitor, WildcardAdditionalOptions,
+    ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
+    Select, SelectItem, Spanned, Visit, VisitMut, Visitor, WildcardAdditionalOptions,
 };
 use regex::RegexBuilder;
 
@@ -68,13 +68,13 @@ fn chosen<'a>(call: &Function, columns: &'a [(&'a Column, Expr)]) -> Result<Vec<
             if star.opt_replace.is_none() && star.opt_rename.is_none() && star.opt_except.is_none() =>
         {
             let excluded = match excluded {
-                ExcludeSelectItem::Single(name) => vec![macros::last_part(name)],
-                ExcludeSelectItem::Multiple(names) => names.iter().map(macros::last_part).collect(),
+                ExcludeSelectItem::Single(name) => std::slice::from_ref(name),
+                ExcludeSelectItem::Multiple(names) => names,
             };
-            if let Some(unknown) = excluded.iter().find(|name| columns.iter().all(|(it, _)| it.name != **name)) {
+            if let Some(unknown) = excluded.iter().find(|name| !columns.iter().any(|(it, _)| is_named(it, name))) {
                 return Err(refusal(format!("There is no column named {unknown} to exclude")));
             }
-            columns.iter().filter(|(column, _)| !excluded.contains(&column.name)).collect()
+            columns.iter().filter(|(column, _)| !excluded.iter().any(|name| is_named(column, name))).collect()
         }
         FunctionArgExpr::Expr(Expr::Value(literal)) if let Some(pattern) = literal.value.clone().into_string() => {
             // Names have no case.
@@ -85,6 +85,13 @@ fn chosen<'a>(call: &Function, columns: &'a [(&'a Column, Expr)]) -> Result<Vec<
         _ => return Err(refusal(USAGE.to_owned())),
     };
     if chosen.is_empty() { Err(refusal(format!("No column matches {call}"))) } else { Ok(chosen) }
+}
+
+/// Whether `name`, which may have a table's before it, is that of `column`.
+pub(in crate::language) fn is_named(column: &Column, name: &ObjectName) -> bool {
+    let table = name.0.iter().rev().nth(1).and_then(|part| part.as_ident());
+    let is_its_table = |table: &Ident| column.relation.as_ref().is_some_and(|own| own.table() == table.value);
+    macros::last_part(name) == column.name && table.is_none_or(is_its_table)
 }
 
 /// The expression that reads `column`.

@@ -9,6 +9,8 @@ use super::templates::keywords;
 enum Progress {
     /// A query may start here.
     Start,
+    /// After `UNION` or its like, where a quantifier may come before the query.
+    Operator,
     /// In a `WITH`, after which a query starts.
     With,
     /// In a query that started with the `FROM` at this index, and has had no `SELECT`.
@@ -19,24 +21,26 @@ enum Progress {
 pub(super) fn add_select(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     use Progress::*;
     let (mut current, mut enclosing, mut ended) = (Start, Vec::new(), Vec::new());
+    let mut expects_name = false;
     for (index, word) in keywords(&tokens) {
+        let is_name = std::mem::replace(&mut expects_name, word == "AS" || tokens[index].token == Token::Period);
         current = match (word.as_str(), current) {
             ("(", _) => {
-                enclosing.push(if current == Start { Other } else { current });
+                enclosing.push(if matches!(current, Start | Operator) { Other } else { current });
                 Start
             }
             (")", _) => {
                 ended.push(current);
                 enclosing.pop().unwrap_or(Other)
             }
-            ("UNION" | "INTERSECT" | "EXCEPT", _) => {
+            ("UNION" | "INTERSECT" | "EXCEPT", _) if !is_name => {
                 ended.push(current);
-                Start
+                Operator
             }
-            ("ALL" | "DISTINCT" | "BY" | "NAME", Start) => Start,
-            ("WITH", Start) => With,
-            ("FROM", Start | With) => From(index),
-            ("SELECT", _) | (_, Start) => Other,
+            ("ALL" | "DISTINCT" | "BY" | "NAME", Operator) => Operator,
+            ("WITH", Start | Operator) => With,
+            ("FROM", Start | Operator | With) => From(index),
+            ("SELECT", _) | (_, Start | Operator) => Other,
             _ => current,
         };
     }

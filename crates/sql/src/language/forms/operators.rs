@@ -17,9 +17,34 @@ pub(super) fn json(expr: &Expr) -> Result<Option<Expr>> {
             ("CASE WHEN json_valid($1) THEN $1 END", vec![&**expr])
         }
         Expr::Cast { expr, data_type: DataType::JSON, .. } => ("\"cast to json\"($1)", vec![&**expr]),
+        // A member is converted without its quotes, and JSON's null is NULL.
+        Expr::Cast { kind, expr, data_type, format }
+            if let Some(member) = extraction(expr)
+                && !is_text(data_type) =>
+        {
+            let expr = Box::new(expression("json_extract_string($1, $2)", &member)?);
+            let (kind, data_type, format) = (kind.clone(), data_type.clone(), format.clone());
+            return Ok(Some(Expr::Cast { kind, expr, data_type, format }));
+        }
         _ => return Ok(None),
     };
     expression(definition, &operands).map(Some)
+}
+
+/// The document and the path, if `expr` takes a member of JSON as JSON.
+fn extraction(expr: &Expr) -> Option<Vec<&Expr>> {
+    match expr {
+        Expr::Nested(inner) => extraction(inner),
+        Expr::Function(call) if matches!(&*call.name.to_string(), "json_extract" | "json_extract_path") => {
+            macros::plain_arguments(call).filter(|arguments| arguments.len() == 2)
+        }
+        _ => None,
+    }
+}
+
+fn is_text(data_type: &DataType) -> bool {
+    let name = data_type.to_string().to_uppercase();
+    ["CHAR", "TEXT", "STRING"].iter().any(|word| name.contains(word))
 }
 
 /// `AT TIME ZONE` a zone that is not a literal, which DataFusion does not plan.
