@@ -26,3 +26,5 @@ themselves are kept, because an ended job's version must still load. By the size
 
 **The sample** drops rows of files that are gone when it is read, but kept its copies until the next build, and a quiet stream has none. Asking for a build whenever a segment is mostly gone would
 start one after every merge of small files. So such a segment counts as 50,000 rows of backlog, which is due in ten minutes.
+
+**A recovery** restored the decisions' floor, but not the retention's, so a query from `--since start` then failed on the gap. A second reader found it. The floor is now derived from the checkpoint's first gap.

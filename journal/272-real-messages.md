@@ -37,3 +37,10 @@ until its bad messages stand alone. Arrow's JSON writer has no unions and writes
 for good would reject every later message of that schema. So the decision lists the ids that were unknown, for that chunk alone. Only the registry's own code 40403 counts as unknown: a bare 404 is a wrong address.
 
 The registry's address is a setting of the nodes, and not of the stream. A definition is shown to every analyst, and would have held the password.
+
+## What a second reader found
+
+- A batch of numbers that had been rejected, and was sent again under its key after `stream alter --epoch`, was answered `accepted` and left out as a repeat. The unit is now part of a body's hash, so it
+  gets 409. Hashing the rejected lines instead would have refused honest resends across an upgrade or a new column, and hashing the unit always would have refused batches whose times are text.
+- Arrow reads a `uuid` as 16 bytes, so it reached its column without hyphens, and joined nothing. The logical type is now struck from the schema. A map's null values were dropped with their keys, and are kept.
+- Of 3,000 messages with random bytes changed, and huge lengths put in, each was accepted or rejected, and none stopped the partition.

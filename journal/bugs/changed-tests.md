@@ -163,7 +163,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_remote_nans.py` trades its costly filter for `paced` (53963168), as the tests in `tests/sql` did. Second reader, by reading: as strict. It must still see intervals for `w`, and none for `v`.
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` becomes an expected failure (997d1aa8) when [a continuous program falls behind](windows-costly-program-falls-behind.md). Second reader, by reading only: **it excuses more than that bug.** A wrong answer that was recorded still fails. But once the wait for the program's watcher times out, for any cause, all of `nothing_hangs_or_crashes` and `ends_as_it_should` is excused: panics, other hangs and failed jobs too. And a run that ends before the stream's tables are recorded skips `each_record_once`, so a lost record can go unseen. It should excuse single messages from the saved record, not whole checks, and record the stream's tables after the timeout. b3467ed4, which lets a short scan take more levels, changes no test. By reading, it cannot change which rows an exact answer counts; its cost in time was not measured again.
 - After that reading, the cached chaos run excuses no crash or failed job. It still skips `each_record_once` when it gives up; the audit of streams with the cache on checks that.
-- `tests/external/test_kafka.py` (`no_window_closes_without_the_records_of_a_new_partition`, `offsets_that_expire_unread_stop_the_stream`) and `tests/external/test_topic_history.py`: they demanded that a stream stop when its topic gains a partition. A stream now follows it. The first window must hold the new partition's record, the table must hold it as on time, and a halt for lost offsets must outlast the growth. The warning on a stopped stream's answers, which the last of them also checked, is demanded by `test_changing_topics.py`. Awaiting a second reader.
+- `tests/external/test_kafka.py` (`no_window_closes_without_the_records_of_a_new_partition`, `offsets_that_expire_unread_stop_the_stream`) and `tests/external/test_topic_history.py`: they demanded that a stream stop when its topic gains a partition. A stream now follows it. The first window must hold the new partition's record, the table must hold it as on time, and a halt for lost offsets must outlast the growth. The warning on a stopped stream's answers, which the last of them also checked, is demanded by `test_changing_topics.py`. Second reader: as strict, and called for. A window that lacked the new partition's record would count 1, and fail. `test_openapi.py` only gains `PATCH` among the methods that it compares, which is stricter.
 - With [views and saved tables](../260-views-and-saved-tables.md), `tests/sql/test_sql.py` demands that `DROP TABLE` of an added table name `table drop`, and refuses `CREATE INDEX` in place of `CREATE TABLE ... AS`. `tests/api/test_postgres_tools.py` demands that a temporary view be read in its own session, and the table in another, where it demanded a refusal. Awaiting a second reader.
 - `tests/streams/test_across_windows.py` demanded that every function across windows be refused. [Those that look back in the order of the windows now run](../280-alerts.md), so seven of its twelve refusals became checks of values, against DuckDB or by hand. The other five stay, with nine new ones. The test that read such values from the table of windows went, since `test_windows.py` queries that table. Awaiting a second reader.
 - `tests/api/test_dashboards.py::test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone`: it demanded that 13 queries be refused outside UTC. It now demands the answer in Tokyo of 11, and still the refusal of the two that go to the catalog. Awaiting a second reader.

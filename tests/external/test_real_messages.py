@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from datetime import UTC, datetime
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from uuid import uuid4
 
 import fastavro
 from confluent_kafka.admin import (
@@ -176,6 +177,14 @@ def avro_may_have_a_schema_of_its_own(cluster: Cluster, kafka: Kafka) -> None:
     create(cluster, kafka, "bare", messages, avro_schema=file)
     assert wait_for_records(cluster, "bare", 3000)["rejected"] == 3
     assert rows(cluster, "SELECT sum(id) AS ids FROM bare") == [{"ids": sum(range(3000)) - 3000}]
+    odd = {"at": FIELDS["at"], "note": {"type": "string", "logicalType": "uuid"}}
+    odd["tags"] = {"type": "map", "values": ["null", "int"]}
+    schema, key = FIRST | {"fields": [{"name": name, "type": it} for name, it in odd.items()]}, uuid4()
+    file.write_text(json.dumps(schema))
+    create(cluster, kafka, "odd", [avro(schema, 0, note=key, tags={"unset": None})], avro_schema=file)
+    wait_for_records(cluster, "odd", 1)
+    expected = [{"note": str(key), "kept": '{"tags":{"unset":null}}'}]
+    assert rows(cluster, "SELECT note, _unknown_keys AS kept FROM odd") == expected
     file.write_text("{}")
     options = {"schema": SCHEMA, "time": "at", "lateness": "1h", "topic": "theirs.bare", "avro_schema": file}
     assert "cannot be used" in cluster.fail("stream", "create", "bad", **options)

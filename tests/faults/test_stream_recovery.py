@@ -53,6 +53,23 @@ def test_a_streams_records_can_be_salvaged_once_each_after_etcd_is_lost(tmp_path
         assert answer(cluster.api, IDS) == [{"id": 0}, {"id": 1}]
 
 
+def test_a_recovered_stream_keeps_its_alterations_and_knows_what_has_expired(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        create(cluster.api, "1s", partitions=1, idle="1s", retention="1s")
+        deliver(cluster.api, [scan(0, time.time())], "0")
+        wait_for_records(cluster, "scans", 1)
+        wait_until(lambda: answer(cluster.api, IDS) == [], "the record has expired")
+        cluster.run("stream", "alter", "scans", retention="off", add_columns="bay INTEGER")
+        deliver(cluster.api, [scan(1, time.time() + 2) | {"bay": 7}], "1")
+        wait_until(lambda: not list(cluster.folder.glob("shared/log/*/0/messages/*")), "the log is trimmed")
+        kill(cluster.nodes[0].pid)
+        cluster.run("stream", "recover", "scans", start_anew(cluster).name)
+        assert status(cluster.api)["definition"]["retention"] is None
+        job = cluster.api.submit("SELECT id, bay FROM TUMBLE(scans, scan_time, INTERVAL '1 second')", since="start")
+        published, error = windows(cluster.api, job, 1, 60)
+        assert ([it["rows"] for it in published], error) == ([[{"id": 1, "bay": 7}]], None)
+
+
 @pytest.mark.parametrize("log", ["embedded", "kafka"])
 def test_a_recovery_loses_and_repeats_nothing_amid_merges_trims_and_crashes(tmp_path, log):
     with ExitStack() as stack:

@@ -6,6 +6,7 @@ import time
 import pytest
 
 import firstlight
+from support.api import RefusedError
 from support.live_stream import eventually, stream, windows
 from support.streams import post, rows, wait_for_records
 
@@ -71,3 +72,15 @@ def test_a_schema_that_is_too_deep_and_options_that_need_a_topic_are_refused(clu
     assert "nested type" in cluster.fail("stream", "create", "d", schema=f"ts TIMESTAMP, a INT{'[]' * 9999}", **options)
     with pytest.raises(firstlight.FirstlightError, match="existing topic"):
         firstlight.connect(cluster.folder).create_stream("d", "ts TIMESTAMP", from_="latest", **options)
+
+
+def test_a_batch_that_is_sent_again_in_another_unit_is_never_called_accepted_and_left_out(cluster):
+    cluster.run("stream", "create", "again", schema="ts TIMESTAMP", time="ts", lateness="1s", partitions=1)
+    numbers, texts = [{"ts": 1_700_000_000_000}], [{"ts": "2023-11-14T22:13:20Z"}]
+    assert [post(cluster.api, "again", it, key)["accepted"] for it, key in [(numbers, "a"), (texts, "b")]] == [0, 1]
+    cluster.run("stream", "alter", "again", epoch="ms")
+    with pytest.raises(RefusedError, match="new key"):
+        post(cluster.api, "again", numbers, "a")
+    for batch, key in [(texts, "b"), (numbers, "c"), (numbers, "c")]:
+        assert post(cluster.api, "again", batch, key)["accepted"] == 1
+    assert wait_for_records(cluster, "again", 3)["rejected"] == 1

@@ -4,8 +4,9 @@
 //! chunk's decision lists the ids that it did not know. While the registry cannot be asked, the chunk waits.
 
 use std::collections::HashMap;
+use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayData, AsArray, RecordBatch, StructArray, UnionArray};
 use arrow::datatypes::{DataType, Field, FieldRef, Float32Type, Float64Type};
@@ -15,6 +16,7 @@ use arrow_avro::reader::{Decoder, DecoderMode, ReaderBuilder};
 use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaStore};
 use firstlight_model::Failure;
 use firstlight_model::stream::{MessageFormat, StreamDefinition};
+use serde_json::Value;
 
 use super::Stream;
 use super::log::SchemaRegistry;
@@ -175,14 +177,29 @@ impl WriterSchema {
 }
 
 fn decoder_of(schema: &str) -> Result<Decoder, String> {
+    let unusable = |error: &dyn Display| format!("its Avro schema cannot be used ({error})");
+    let mut schema = serde_json::from_str(schema).map_err(|error| unusable(&error))?;
+    keep_uuids_as_text(&mut schema);
     let build = || {
         let mut store = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
-        store.set(Fingerprint::Id(0), AvroSchema::new(schema.to_owned()))?;
+        store.set(Fingerprint::Id(0), AvroSchema::new(schema.to_string()))?;
         let builder =
             ReaderBuilder::new().with_batch_size(BATCH_MESSAGES).with_decoder_mode(DecoderMode::UnframedDatum);
         builder.with_writer_schema_store(store).build_decoder()
     };
-    build().map_err(|error| format!("its Avro schema cannot be used ({error})"))
+    build().map_err(|error| unusable(&error))
+}
+
+/// Arrow would make bytes of a UUID, which would then lose its hyphens.
+fn keep_uuids_as_text(schema: &mut Value) {
+    match schema {
+        Value::Array(items) => items.iter_mut().for_each(keep_uuids_as_text),
+        Value::Object(members) => {
+            members.retain(|key, value| !(key == "logicalType" && value == "uuid"));
+            members.values_mut().for_each(keep_uuids_as_text);
+        }
+        _ => {}
+    }
 }
 
 fn to_json(decoder: &mut Decoder, datums: &[&[u8]]) -> Result<Vec<Vec<u8>>, ArrowError> {
@@ -217,6 +234,9 @@ fn longest(array: &ArrayData) -> usize {
 #[derive(Debug)]
 struct AvroValues;
 
+static WITH_NULLS: LazyLock<EncoderOptions> =
+    LazyLock::new(|| EncoderOptions::default().with_encoder_factory(Arc::new(AvroValues)).with_explicit_nulls(true));
+
 struct EncodeWith<Encode>(Encode);
 
 impl<Encode: FnMut(usize, &mut Vec<u8>)> Encoder for EncodeWith<Encode> {
@@ -228,7 +248,7 @@ impl<Encode: FnMut(usize, &mut Vec<u8>)> Encoder for EncodeWith<Encode> {
 impl EncoderFactory for AvroValues {
     fn make_default_encoder<'a>(
         &self,
-        _: &'a FieldRef,
+        field: &'a FieldRef,
         array: &'a dyn Array,
         options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
@@ -248,6 +268,8 @@ impl EncoderFactory for AvroValues {
                 let values = array.as_primitive::<Float64Type>();
                 Box::new(EncodeWith(move |row, json: &mut _| float(values.value(row), json)))
             }
+            // A record's null is as good as no field, but a map's key is data.
+            DataType::Map(..) if !options.explicit_nulls() => return make_encoder(field, array, &WITH_NULLS).map(Some),
             DataType::Union(fields, _) => {
                 let union: &UnionArray = array.as_union();
                 let branch = |(id, field)| Ok((id, make_encoder(field, union.child(id), options)?));

@@ -93,7 +93,9 @@ impl Stream {
         let key = if has_key { xxh3_128(key) } else { rand::random() };
         let mut message = vec![VERSION];
         message.put_u128_le(key);
-        message.put_u64_le(xxh3_64(lines));
+        // The same lines in another unit are another body. As a repeat, they would be reported as accepted, and left out.
+        let unit = self.definition().epoch.filter(|_| columns.has_used_epoch());
+        message.put_u64_le(xxh3_64(lines) ^ unit.map_or(0, |unit| unit as u64 + 1));
         message.put_i64_le(arrival);
         let unknown_keys = columns.unknown_keys().clone();
         let message = postcard::to_extend(&(&rejected, &unknown_keys), message).expect("plain data always serialises");

@@ -73,6 +73,7 @@ impl Streams {
                 floors.push(self.first_kept_decision(&stream, partition, &checkpoint, &keys)?);
                 checkpoints.push(checkpoint);
             }
+            let expired = Vec::from_iter(checkpoints.iter().map(|it| it.manifest.expired_records()));
             // Each write is conditional, so a recovery that is slow cannot undo the work that followed a quicker one.
             for (partition, Checkpoint { manifest, head }) in (0..).zip(checkpoints) {
                 if let Some(head) = head {
@@ -81,6 +82,13 @@ impl Streams {
                 _ = meta.put_if(&stream.manifest_key(partition), None, manifest.encode(0)).await?;
             }
             stream.restore_floors(floors).await?;
+            for (partition, rows) in (0..).zip(expired).filter(|&(_, rows)| rows > 0) {
+                match stream.release_rows(partition, rows).await {
+                    // A partition that has halted may lack decisions.
+                    Err(Failure::Permanent(why)) => tracing::warn!(stream = name, why, "cannot tell what has expired"),
+                    released => _ = released?,
+                }
+            }
             tokio::time::sleep(LEASE_EXPIRY).await;
             _ = meta.put_if(&key_of(name), Some(reservation), encode(&entry)).await?;
         }

@@ -14,6 +14,7 @@ use rdkafka::client::{Client, ClientContext, OAuthToken};
 use rdkafka::consumer::ConsumerContext;
 use rdkafka::types::RDKafkaRespErr;
 use serde::Deserialize;
+use url::Url;
 use url::form_urlencoded::Serializer;
 
 use crate::objects;
@@ -139,9 +140,11 @@ impl Issuer {
         self.token.lock().iter_mut().for_each(|token| token.renew_at = Instant::now() + TIMEOUT);
         let issuer = self.clone();
         let fetched = objects::wait(async move {
-            let refused = |error: reqwest::Error| {
-                format!("cannot get an OAuth token from {}: {}", issuer.url, error.without_url())
-            };
+            // The rest of the address may hold a secret, and senders see this.
+            let origin =
+                Url::parse(&issuer.url).map_or("its issuer".to_owned(), |url| url.origin().ascii_serialization());
+            let refused =
+                |error: reqwest::Error| format!("cannot get an OAuth token from {origin}: {}", error.without_url());
             issuer.fetch().await.map_err(|error| Failure::Transient(refused(error)))
         });
         fetched.map(|token| self.token.lock().insert(token).clone()).or_else(|failure| held.ok_or(failure))

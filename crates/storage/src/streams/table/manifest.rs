@@ -55,6 +55,11 @@ impl Default for Manifest {
 }
 
 impl Manifest {
+    /// How many of the first records the table no longer holds.
+    pub fn expired_records(&self) -> u64 {
+        self.parts[StreamTable::Records as usize].first().filter(|part| part.is_gap()).map_or(0, |gap| gap.rows)
+    }
+
     /// The manifest's value in the metadata store, with how many of the cluster's accepted losses it allows for.
     pub fn encode(&self, accepted_losses: u64) -> Bytes {
         stored::encode(&(accepted_losses, self))

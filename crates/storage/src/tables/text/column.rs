@@ -32,6 +32,7 @@ pub struct ColumnBuilder {
     doubt: Option<(String, &'static str)>,
     /// The unit of a timestamp that is written as a number.
     epoch: Option<EpochUnit>,
+    has_used_epoch: bool,
     /// If a struct's unknown keys make no record bad, the last one that it has left out.
     left_out: Option<Option<String>>,
     is_valid: Vec<bool>,
@@ -76,6 +77,11 @@ impl ColumnBuilder {
         }
     }
 
+    /// Whether it has read a number as a time, at any depth.
+    pub fn has_used_epoch(&mut self) -> bool {
+        self.has_used_epoch || self.inner_mut().iter_mut().any(ColumnBuilder::has_used_epoch)
+    }
+
     /// How many values it holds, at any depth.
     pub fn cells(&mut self) -> usize {
         self.len() + self.inner_mut().iter_mut().map(ColumnBuilder::cells).sum::<usize>()
@@ -113,6 +119,7 @@ impl ColumnBuilder {
             agrees_with_sql: spelling.is_none_or(|spelling| spelling.agrees_with_sql(data_type)),
             doubt: None,
             epoch: None,
+            has_used_epoch: false,
             left_out: None,
             is_valid: Vec::new(),
             values,
@@ -202,6 +209,7 @@ impl ColumnBuilder {
             }
             Values::Integers(values) => {
                 let as_number = self.epoch.and_then(|unit| parse_epoch(data_type, unit, trimmed));
+                self.has_used_epoch |= as_number.is_some();
                 as_number.or_else(|| parse_integer(data_type, trimmed)).map(|value| values.push(value))
             }
             Values::Floats(values) => parse_float(data_type, trimmed).map(|value| values.push(value)),

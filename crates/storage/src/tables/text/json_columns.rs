@@ -52,6 +52,11 @@ impl JsonColumns {
         cells.sum::<usize>() * size_of::<i64>()
     }
 
+    /// Whether a number has been read as a time.
+    pub fn has_used_epoch(&mut self) -> bool {
+        self.columns.iter_mut().flatten().any(ColumnBuilder::has_used_epoch)
+    }
+
     /// The keys of all the members that have gone into the last column.
     pub fn unknown_keys(&self) -> &UnknownKeys {
         &self.unknown_keys
