@@ -25,6 +25,10 @@ In stages, one side of a self-join is read whole before the first estimate, and 
 
 It needs every key whole, since `lead` over a sample of a heavy hitter's rows is simply wrong. So it serves shipments, and not customers.
 
+The coordinator merges that aggregate's groups, with no spill. The planner first took them for few if each had four rows in its sample, but one key alone can give a group that many.
+Pairs of scans by customer then put 3 million groups on the coordinator, and ran nodes of 384 MiB out of memory. It now also counts the groups of a quarter of the keys, and extrapolates by Heaps' law.
+Over a million run in stages.
+
 ## Results
 
 The gate, over 20 samples of 1/12 of 60,000 parcels: 96.9% to 98.8% of intervals held in six forms, and none was far off.

@@ -123,3 +123,13 @@ def test_a_window_breaks_its_ties_alike_in_any_order_of_blocks(cluster, tables):
 def test_what_spans_keys_or_has_a_part_of_one_is_not_run_key_by_key(cluster, tables, column, sql):
     add(cluster, tables, column)
     assert "for each key" not in cluster.run("explain", sql)
+
+
+def test_groups_that_grow_with_the_keys_are_not_merged_on_the_coordinator(cluster, tmp_path):
+    """Each parcel gives its customer four pairs, so no group is small."""
+    rows = "SELECT (i // 2)::INT AS id, id * 7 AS customer, id % 500 AS depot FROM range(4000000) r(i)"
+    cluster.add_table("t", data.write_parquet_folder(tmp_path, data.select(rows), 100_000).path, "1/64", sample_by="id")
+    cluster.run("table", "wait", "t")
+    sql = "SELECT a.{}, count(*) AS n FROM t a JOIN t b USING (id) GROUP BY 1 ORDER BY n DESC, 1 LIMIT 3"
+    assert "for each key" in cluster.run("explain", sql.format("depot"))
+    assert "for each key" not in cluster.run("explain", sql.format("customer"))

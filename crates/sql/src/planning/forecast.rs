@@ -164,7 +164,7 @@ fn bytes_of(page: &Page) -> f64 {
 
 /// Fits a power law (as in Heaps' law) to a size at a quarter of the rows and at all of them, and follows it to `times`
 /// the rows. An exponent of 0 means that every group has been seen, and 1 that every row starts a new group.
-fn extrapolate([quarter, all]: [f64; 2], times: f64) -> f64 {
+pub(super) fn extrapolate([quarter, all]: [f64; 2], times: f64) -> f64 {
     all * times.powf((all / quarter).log(4.0).clamp(0.0, 1.0))
 }
 

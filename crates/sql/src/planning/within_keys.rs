@@ -2,9 +2,11 @@
 //!
 //! Invariant: such a plan always starts with the sample of keys. Without that, stages give the same answer.
 
+use firstlight_compute::aggregate::hash_keys;
 use firstlight_compute::{Request, budget};
 use firstlight_model::Plan;
 
+use super::forecast::extrapolate;
 use super::kept_sample::NeededSample;
 use super::sample::within_time_limit;
 use super::sizing::{MANY_REDUCERS, base_plan, set_scan, starting_with_sample};
@@ -18,6 +20,8 @@ use crate::operators::{Grouping, RowBatch, ScanPath};
 const PLANNING_ROWS: usize = 1 << 17;
 /// ...of which a group must have so many on average.
 const ROWS_PER_GROUP_MIN: usize = 4;
+/// One key alone may give a group that many, so the groups that the whole scan is forecast to have are limited too.
+const GROUPS_MAX: f64 = 1e6;
 
 /// The plan, if the query is of this kind and its table's sample can serve it.
 pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Option<Plan>> {
@@ -29,11 +33,11 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(MANY_REDUCERS)).max(1);
     let Some(kept) = NeededSample::of(&parts.scan, &plan, 0.0) else { return Ok(None) };
     // A block that cannot be read, or an expression that fails, is left for the other plan to report.
-    let has_few_groups = within_time_limit(|| Ok(has_few_groups(&parts, &kept).unwrap_or(false)))?;
+    let has_few_groups = within_time_limit(|| Ok(has_few_groups(&parts, &kept, plan.weight).unwrap_or(false)))?;
     Ok(starting_with_sample(&plan, request, &parts.scan, 1.0).filter(|_| has_few_groups == Some(true)))
 }
 
-fn has_few_groups(parts: &WithinKeys, kept: &NeededSample<'_>) -> Result<bool> {
+fn has_few_groups(parts: &WithinKeys, kept: &NeededSample<'_>, scanned_rows: u64) -> Result<bool> {
     let (table, mut batches) = (&parts.scan.table, Vec::<RowBatch>::new());
     let Some(sample) = table.sample() else { return Ok(false) };
     for block in kept.lowest_level().0 {
@@ -45,5 +49,15 @@ fn has_few_groups(parts: &WithinKeys, kept: &NeededSample<'_>) -> Result<bool> {
     let grouping = Grouping::new(&parts.aggregate, true)?;
     let page = aggregate_keys(parts, &grouping, &batches, None)?;
     let rows: f64 = grouping.aggregation.totals(&page).first().into_iter().flatten().sum();
-    Ok(parts.aggregate.group_expr.is_empty() || rows >= (ROWS_PER_GROUP_MIN * page.rows().max(1)) as f64)
+    if parts.aggregate.group_expr.is_empty() {
+        return Ok(true);
+    }
+    let quarter_of_keys = |rows: &RowBatch| -> Result<RowBatch> {
+        let hashes = hash_keys(&[rows.columns[parts.key_place].clone()], rows.count)?;
+        Ok(rows.filter(&hashes.into_iter().map(|hash| Some(hash <= u32::MAX / 4)).collect())?)
+    };
+    let quarter = batches.iter().map(quarter_of_keys).collect::<Result<Vec<_>>>()?;
+    let groups = [&aggregate_keys(parts, &grouping, &quarter, None)?, &page].map(|page| page.rows().max(1) as f64);
+    let times = scanned_rows as f64 / batches.iter().map(|rows| rows.count).sum::<usize>().max(1) as f64;
+    Ok(rows >= ROWS_PER_GROUP_MIN as f64 * groups[1] && extrapolate(groups, times) <= GROUPS_MAX)
 }
