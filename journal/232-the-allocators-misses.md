@@ -26,6 +26,7 @@ usable size. So nothing is rounded, a reallocation copies no more than it did, a
 | With them | 24, 25; 23, 24 | 6, 7; 6, 7 | 0.6, 0.7; 0.6, 0.9 | 862, 924; 894, 920 |
 
 The blocks halve the faults, and cost up to 115 MiB of peak. No rush with them passed the budget, of six. But nothing in them prevents the bad run of the first row: above seven eighths
-a node still purges at once, and memory that nothing counts can still take it to its budget.
+a node still purges at once, and memory that nothing counts can still take it to its budget. That run is no bug, since [the promise](../docs/guarantees.md#time-and-memory) is
+1.25 times `--memory`, and it took 1.004 times.
 
 Purging only when a watcher finds much garbage was rejected without a trial. It would make the budget depend on that thread's getting a core in time.

@@ -11,7 +11,7 @@ It was seen once more, in a chaos run with samples, as a revenue of 5471683.00 a
 client never gets both. Exact answers and windows are not affected, since their sums are exact.
 
 **Cause.** A successor makes the estimate of the stored cut again. Where a level's or a block's rows are in several pages,
-`merge_observations` adds their floats in the order of the merges. Rounding hides the difference unless the two sums lie
+`observation_merge::merge` adds their floats in the order of the merges. Rounding hides the difference unless the two sums lie
 on either side of one of its steps.
 
 **Made rarer.** We had taken a sum for a random point between two steps. But a sum of cents that is scaled by a power of two is not: with a step of
@@ -20,7 +20,7 @@ calculation about one cell in 2^25 is at risk. `the_last_bits_of_a_sum_of_cents_
 
 **Tried.** Three fixes were weighed by reading, and none was built.
 
-- Exact sums in `merge_observations` are not enough. After a shuffle the pages themselves differ between runs, and each has
+- Exact sums in `observation_merge::merge` are not enough. After a shuffle the pages themselves differ between runs, and each has
   already been rounded. Every observation would need the exact state of a sum, which changes pages and checkpoints.
 - To store each estimate, or its digest, before it is shown would add a write to every refresh, and to the first.
 - A successor could withhold the inherited cut's estimate. A client that had not seen it would then wait a whole cut longer, just after a fault.

@@ -3,6 +3,9 @@
 //! mimalloc is fast because it uses huge pages, and delays returning freed memory to the system. A node that spills can
 //! free gigabytes during that delay, so both features are enabled only while the budget has room to spare.
 
+#[cfg(test)]
+mod tests;
+
 use std::ffi::c_long;
 use std::os::unix::process::CommandExt;
 use std::process::Command;

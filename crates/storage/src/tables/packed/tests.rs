@@ -106,3 +106,16 @@ fn times_in_whole_seconds_and_prices_take_few_bits() {
         assert!(PackedColumn::pack(&array).bytes() * 8 < 12 << 16);
     }
 }
+
+#[test]
+fn tiles_of_every_width_come_back() {
+    fn check<L: tiles::Lane>(narrow: fn(u64) -> L) {
+        for width in 1..=L::T {
+            let values = Vec::from_iter((0..1500).map(|row| narrow(mix(width as u64, row) >> (64 - width))));
+            assert_eq!(Tiles::pack(&values).unpack(None, |value| value), values, "{width} of {} bits", L::T);
+        }
+    }
+    check(|value| value as u16);
+    check(|value| value as u32);
+    check(|value| value);
+}
