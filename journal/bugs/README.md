@@ -6,8 +6,8 @@
 | Wrong answers | 197 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 108 | 28 |
-| **All** | 412 | 29 |
+| Other broken promises | 108 | 29 |
+| **All** | 412 | 30 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -382,6 +382,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | **open** | views, by reading |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
@@ -437,7 +438,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery cannot read an outer table that has the name of one of its own columns](sql-outer-table-named-like-a-column.md) | fixed | new |
 | [Pages of a sorted outer join repeat some rows and miss others, if its `ORDER BY` has ties](sql-pages-of-an-outer-join-overlap.md) | fixed | new |
 | [A sort key that computes with a qualified column is refused if an alias has that column's name](sql-qualified-sort-key-refused.md) | fixed | new |
-| [Some valid SQL is refused, such as `ROLLUP((a, b))`, a column as `lag`'s default, or `list[array_length(list)]`](sql-rare-forms-refused.md) | **open** | new |
+| [Some valid SQL is refused, such as a column as `lag`'s default, or `list[array_length(list)]`](sql-rare-forms-refused.md) | **open** | new |
 | [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
 | [If a query's planning sample takes over a second of processor time, or 256 MiB, a `LIMIT` with no `ORDER BY` can give other rows than on another run, and unordered rows another order](sql-slow-planning-sample.md) | **open** | new |
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
