@@ -1,10 +1,10 @@
-# Rare values of `UNPIVOT`, JSON, `strptime` and `make_timestamp` differ from DuckDB's
+# Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's
 
 - **Status:** open
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a review of [the everyday forms](../250-everyday-sql.md)
-- **Tests:** `tests/sql/test_builtins.py::test_a_rare_value_is_duckdbs`, `tests/sql/test_forms.py::test_unpivot_names_a_column_as_its_table_spells_it`
+- **Tests:** `tests/sql/test_builtins.py::test_a_rarer_value_is_duckdbs`, `tests/sql/test_forms.py::test_unpivot_names_a_column_as_its_table_spells_it`
 
 **How it showed.** About 470 queries were written against the source, and compared with DuckDB on three nodes. These still differ:
 
@@ -12,15 +12,19 @@
 | --- | --- | --- |
 | `UNPIVOT (v FOR n IN (K))` of a column `k` | `'K'` | `'k'` |
 | `TRY_CAST(a AS INT)`, where a subquery's `->` gave `"5"` | NULL | 5 |
-| `j -> 'a' \|\| k` | appends to the member, as PostgreSQL does | appends to the key |
-| `make_timestamp` with an hour of 25, and `strptime` of a second of 60 | carried over | an error |
-| `strptime` with `%H %p`, a wrong weekday, or `,%f` of under six digits | an error | a time |
-| `regexp_extract_all` or a split, with a pattern that matches nothing just after a match | skips that match | keeps it |
+| `try_strptime` with `%H %p`, a wrong weekday, or `,%f` of under six digits | NULL | a time |
 | `date_diff(day, a, b)` beside a column named `day` | the unit, as in Spark | the column |
-| `time_bucket` with an offset of whole days, on the day that the query's zone changes its clock | moved by that hour | not moved |
-| `regr_slope` over a window of one row | NULL | NaN |
 
-**Cause.** JSON is text, with no type of its own. The forms are rewritten before names are bound. The rest are the choices of chrono, `regex` and DataFusion.
+**Cause.** JSON is text, with no type of its own. The forms are rewritten before names are bound. So each row but `try_strptime`'s, which is chrono's strictness, needs the binder, even
+to be refused without also refusing the common, right uses. Until then, spell the column as its table does, use `->>`, and rename the column.
+
+**Six more rows are settled.**
+
+- `make_timestamp` carried an hour of 25 over, and `strptime` a second of 60. Both are now errors, as in DuckDB.
+- `regexp_extract_all` skipped an empty match just after a match, and now keeps it.
+- `time_bucket` moved an offset of whole days by the query's zone, and now by UTC.
+- Three values are PostgreSQL's, and are listed in docs/sql.md and tested: `j -> 'a' || k`, a split at an empty match, and `regr_slope` over a window of one row.
+- Three forms of `strptime` are errors, not wrong values, and moved to [the refused forms](sql-rare-forms-refused.md). `try_strptime` makes them NULL, so that row stays.
 
 **Tried.** The same review mended these, each with a test:
 

@@ -94,14 +94,44 @@ def test_a_function_is_duckdbs(judge, sql):
     judge.check(sql)
 
 
-@known_bug("sql-new-forms-differ-rarely", match="got|answered")
 @cases(
+    ends_of_a_day="""SELECT make_timestamp(2024, 1, 1, 24, 0, 0), make_timestamp(2024, 1, 1, 23, 59, 60),
+        make_timestamp(2024, 1, 1, 25, NULL, 0)""",
+    minute_of_60="SELECT make_timestamp(2024, 1, 1, 1, 60, 0)",
+    negative_second="SELECT make_timestamp(2024, 1, 1, 1, 1, -0.5)",
     hour_past_midnight="SELECT make_timestamp(2024, 1, 1, 25, 0, 0)",
     leap_second="SELECT try_strptime('23:59:60', '%H:%M:%S')",
     empty_match_after_a_match="SELECT regexp_extract_all('aab', 'a*')",
-    member_cast_later="""SELECT TRY_CAST(a AS INT) FROM (SELECT '{"a": "5"}' -> 'a' AS a)""",
+    empty_matches=r"""SELECT regexp_extract_all(s || 'éaé', 'a*'), regexp_extract_all(s, 'a|\b'),
+        regexp_extract_all(s, '') FROM t""",
 )
 def test_a_rare_value_is_duckdbs(judge, sql):
+    judge.check(sql)
+
+
+def test_a_buckets_offset_ignores_a_change_of_the_clock(judge):
+    sql = """SELECT i, time_bucket(INTERVAL 1 WEEK, TIMESTAMPTZ '2026-03-07 00:30:00+00' + to_hours(i), INTERVAL 6 DAY)
+        FROM range(240) r(i)"""
+    judge.duck.execute("SET TimeZone = 'America/New_York'")
+    try:
+        judge.check(sql, time_zone="America/New_York")
+    finally:
+        judge.duck.execute("SET TimeZone = 'UTC'")
+
+
+def test_where_duckdb_and_postgresql_differ_a_rare_value_is_postgresqls(judge):
+    sql = """SELECT '{"a": 1, "ab": 2}' -> 'a' || 'b', regexp_split_to_array('baac', 'a*'), regr_slope(x, id) OVER ()
+        FROM t WHERE id = 1"""
+    assert judge.ask(sql) == [("1b", ("b", "c"), None)]
+
+
+@known_bug("sql-new-forms-differ-rarely", match="got")
+@cases(
+    member_cast_later="""SELECT TRY_CAST(a AS INT) FROM (SELECT '{"a": "5"}' -> 'a' AS a)""",
+    short_fraction="SELECT try_strptime('10:05:01,5', '%H:%M:%S,%f')",
+    column_named_as_a_unit="SELECT date_diff(day, DATE '2020-01-01', dt) FROM (SELECT 'year' AS day, dt FROM t)",
+)
+def test_a_rarer_value_is_duckdbs(judge, sql):
     judge.check(sql)
 
 

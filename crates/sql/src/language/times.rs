@@ -230,8 +230,15 @@ fn aligned_bucket(
     let typed = |expr: &mut Expr| cast(std::mem::take(expr), in_microseconds(time));
     if let Some(DataType::Interval(_)) = third {
         let offset = arguments.remove(2);
-        arguments[1] = typed(&mut arguments[1]) - offset.clone();
-        return Ok(function.call(arguments) + offset);
+        // An instant is moved on UTC's calendar, which is that of its buckets, whatever the query's zone.
+        let in_utc = |is_instant, moment| match time {
+            DataType::Timestamp(_, Some(_)) => {
+                Ok::<_, DataFusionError>(at_time_zone("UTC", TimeUnit::Microsecond, is_instant)?.call(vec![moment]))
+            }
+            _ => Ok(moment),
+        };
+        arguments[1] = in_utc(true, typed(&mut arguments[1]))? - offset.clone();
+        return in_utc(false, function.call(arguments) + offset);
     }
     let zone =
         arguments.get(2).and_then(constant_text).filter(|text| !text.starts_with(|it: char| it.is_ascii_digit()));

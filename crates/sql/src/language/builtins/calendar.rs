@@ -40,6 +40,23 @@ pub(super) fn whole_intervals(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(products))
 }
 
+/// The time since midnight of hours, minutes and microseconds. A second may be 60, and a day may end at 24:00:00.
+pub(super) fn time_of_day(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    const MINUTE: i64 = 60_000_000;
+    let [hours, minutes, micros] = [0, 1, 2].map(|place| arguments[place].as_primitive::<Int64Type>());
+    let times = hours.iter().zip(minutes).zip(micros).map(|((hour, minute), micros)| match (hour, minute, micros) {
+        (Some(hour @ 0..24), Some(minute @ 0..60), Some(micros @ 0..=MINUTE))
+        | (Some(hour @ 24), Some(minute @ 0), Some(micros @ 0)) => {
+            Ok(Some(IntervalMonthDayNano::new(0, 0, ((hour * 60 + minute) * MINUTE + micros) * 1000)))
+        }
+        (Some(_), Some(_), Some(_)) => {
+            exec_err!("make_timestamp() got a time of day that is out of range. To carry it over, add an interval")
+        }
+        _ => Ok(None),
+    });
+    Ok(Arc::new(times.collect::<Result<IntervalMonthDayNanoArray>>()?))
+}
+
 pub(super) fn last_day(times: &[ArrayRef]) -> Result<ArrayRef> {
     let last = |micros| {
         let day = time_at(micros)?.date();

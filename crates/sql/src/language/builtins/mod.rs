@@ -74,6 +74,7 @@ const BUILTINS: &[Builtin] = &[
     Builtin { names: &["last_day", "last_day_of_month"], takes: "a date or a timestamp", types: |it| fixed(it, 1, &[common_time(it)], Date32), compute: calendar::last_day },
     Builtin { names: &["date_sub"], takes: "a unit and two times, or a time and an interval", types: |it| fixed(it, 3, &[Utf8, common_time(it), common_time(it)], Int64), compute: calendar::whole_units },
     WHOLE_INTERVALS,
+    Builtin { names: &["time of day"], takes: "three integers", types: |it| fixed(it, 3, &[Int64, Int64, Int64], INTERVAL), compute: calendar::time_of_day },
     Builtin { names: &["at_time_zone"], takes: "a timestamp, and the name of a zone", types: zone_types, compute: zones::at_time_zones },
 ];
 

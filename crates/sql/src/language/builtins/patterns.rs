@@ -25,8 +25,18 @@ pub(super) fn extract_all(arguments: &[ArrayRef]) -> Result<ArrayRef> {
         if group >= regex.captures_len() {
             return exec_err!("regexp_extract_all() cannot take group {group} of the pattern {regex}, which has fewer");
         }
-        let matches = regex.captures_iter(text).inspect(|_| check_if_long(text));
-        Ok(matches.map(|groups| groups.get(group).map(|found| found.as_str())).collect())
+        // `captures_iter` would skip an empty match that comes just after another match.
+        let (mut matches, mut start) = (Vec::new(), 0);
+        while start <= text.len()
+            && let Some(groups) = regex.captures_at(text, start)
+        {
+            check_if_long(text);
+            matches.push(groups.get(group).map(|found| found.as_str()));
+            let whole = groups.get_match();
+            let letter = text[whole.end()..].chars().next().map_or(1, char::len_utf8);
+            start = whole.end() + if whole.is_empty() { letter } else { 0 };
+        }
+        Ok(matches)
     })?)
 }
 

@@ -69,6 +69,10 @@ fn compile(format: &str, has_offset: bool) -> Result<Vec<Item<'static>>> {
 fn micros_of(text: &str, items: &[Item<'_>]) -> ParseResult<i64> {
     let mut parsed = Parsed::new();
     chrono::format::parse(&mut parsed, text, items.iter())?;
+    // chrono takes a second of 60 for a leap second, which no timestamp holds. 61 gives its error of range.
+    if parsed.second() == Some(60) {
+        parsed.set_second(61)?;
+    }
     // These are DuckDB's defaults. Each call fails, and changes nothing, if the text has given that field.
     let _ = match parsed.year_mod_100() {
         Some(year) => parsed.set_year_div_100(if year < 69 { 20 } else { 19 }),

@@ -46,8 +46,9 @@ pub(super) fn call(expr: &Expr) -> Result<Option<Expr>> {
         ("datediff", [_, _]) => "(CAST($1 AS DATE) - CAST($2 AS DATE))".to_owned(),
         ("make_timestamp", [_]) => "epoch_us(CAST($1 AS BIGINT))".to_owned(),
         ("make_timestamp", [_, _, _, _, _, _]) => {
-            let clock = [("hour", "$4"), ("minute", "$5"), ("second", "$6")].map(|(unit, it)| interval(unit, it));
-            format!("(make_date($1, $2, $3) + {})", clock.join(" + "))
+            let [hour, minute] = ["$4", "$5"].map(|it| format!("CAST(trunc(CAST({it} AS DOUBLE)) AS BIGINT)"));
+            let micros = "CAST(CAST($6 AS DOUBLE) * 1000000 AS BIGINT)";
+            format!("(make_date($1, $2, $3) + \"time of day\"({hour}, {minute}, {micros}))")
         }
         ("strptime" | "try_strptime", [_, format]) if format.to_string().replace("%%", "").contains("%z") => {
             format!("\"{name} with offset\"($1, $2)")
