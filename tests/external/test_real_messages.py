@@ -166,6 +166,7 @@ def json_may_have_a_registrys_header(cluster: Cluster, kafka: Kafka) -> None:
     messages = [framed(7, b'{"at": 1714979289123, "id": 1}'), b'{"at": 1714979289123, "id": 2}', framed(7, b"no")]
     create(cluster, kafka, "framed", messages, epoch="ms", **{"from": "1h"})
     assert wait_for_records(cluster, "framed", 3)["rejected"] == 1
+    assert ["cannot be read" in it for it in status(cluster, "framed")["warnings"]] == [True]
     assert rows(cluster, "SELECT at, sum(id) AS ids FROM framed GROUP BY at") == [
         {"at": "2024-05-06T07:08:09.123Z", "ids": 3}
     ]

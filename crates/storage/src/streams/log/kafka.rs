@@ -168,7 +168,9 @@ impl Kafka {
     async fn warnings_of(&self, name: &str, replicas: usize) -> Result<Vec<String>, Failure> {
         let described =
             self.admin(name).await?.describe_configs(&[ResourceSpecifier::Topic(name)], &admin_timeouts()).await;
-        let Some(Ok(settings)) = described.map_err(|error| self.failed("describe", name, error))?.pop() else {
+        let settings = described.map_err(|error| self.failed("describe", name, error))?.pop().and_then(Result::ok);
+        // The wrapper reports a refusal as a topic that has no settings.
+        let Some(settings) = settings.filter(|settings| !settings.entries.is_empty()) else {
             return Ok(vec![format!("the settings of the topic {name} cannot be read, and may lose records")]);
         };
         let value = |key| settings.get(key).and_then(|entry| entry.value.as_deref()).unwrap_or_default();

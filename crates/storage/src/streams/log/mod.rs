@@ -90,9 +90,9 @@ pub(super) struct Inspection {
 }
 
 impl Inspection {
-    /// Whether the topic is compacted, or has settings that cannot be read.
+    /// Whether the topic is known to be compacted. If its settings cannot be read, a needless halt is the lesser harm.
     pub(super) fn may_be_compacted(&self) -> bool {
-        self.warnings.iter().any(|warning| warning.contains("cleanup.policy=") || warning.contains("cannot be read"))
+        self.warnings.iter().any(|warning| warning.contains("cleanup.policy="))
     }
 }
 
