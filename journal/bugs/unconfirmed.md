@@ -44,6 +44,7 @@ These were found by reading, or seen once. None has a test yet.
 - A node that woke after its name had been given to another kept taking partitions and jobs from it. Nothing was lost (seen once).
 - After etcd is lost, a first token that had been revoked is valid again; and a later `cluster up -- X` forgets earlier options of the nodes (both by reading).
 - A mapper whose node could not open files was tried three times on that node, and failed its job ([the fourteenth audit](../audit/runs.md)).
+- A node of 128 MiB, built with little optimisation, once peaked at 163 MiB, just over the promised 160. It had built a sample, and ran four queries at a time on 1.2 million rows. Two more runs of nearly the same queries peaked at 154 and 150 MiB, the last beside 140 on an earlier build. Larger code and [pages that share memory](../231-ranks-in-place-of-sorting.md) are both possible causes.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
