@@ -145,7 +145,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_handover.py::test_a_bit_that_flips_after_the_upgrade_in_a_file_that_96875c7_wrote_is_never_shown` replaces a test that flipped the same bit before the upgrade. Second reader, by reading and running it: the old test was wrong, since [nothing stored can show that damage](streams-old-files-have-no-checksums.md). The new one is stricter about later damage. It demands an error that names the file, where any error or the right sum passed; then every row once the bit is back; and all that after a kill during the migration too.
 - `tests/faults/test_restores.py::test_a_restore_of_etcd_together_with_the_shared_store_loses_no_record` loses its mark, and its setup moves to a function. `crates/storage/src/tables/seal.rs::no_flipped_bit_gives_another_value_or_other_statistics` shares its loop with a new test. A test of `crates/node/src/cluster/rollback.rs` names the encoding without a header, which it always wrote. `tests/support/cluster.py` no longer asks whether the build has `--sample`. Second reader, by reading, and running the first: as strict; the steps and assertions are the same.
 - `crates/protocol/src/coordinator/failures.rs::an_outage_of_a_store_is_retried_for_as_long_as_it_lasts_and_a_full_store_is_not` is given typed failures, and no longer two messages to classify. Second reader, by reading and running it: as strict about retries. The classification of both cases has moved to the tests of `crates/storage/src/objects/refusal.rs`.
-- `crates/estimator/src/tests/rows.rs`: the test that blocks take over only where they are well mixed is replaced by one that intervals narrow on the same three tables, since [the handover is gone](../170-narrowing.md). The honesty gate keeps its limits, and gains a cut at 99% and three late answers that must each pass alone. One limit is wider, in one case: a single run's intervals may be 5% wider than the sample's, and not 1%, which assumed a frozen estimate. The case of rare events is nearly all room for unseen rows, now moves with its estimates, and first failed at 1.8%. In return the median over the seeds must be no wider. Second reader, by reading: coverage is tested more strictly; the limit on width is weaker for rare events alone. That limit is 1% again, since its cause is mended. `crates/model/src/scan/sample.rs` loses its assertion about the deleted `own_part_of`, and `storage`'s test of the default share has the new defaults. Second reader of those two, by reading: as strict; the function is gone, and the old defaults are still tested beside the new.
+- `crates/estimator/src/tests/rows.rs`: the test that blocks take over only where they are well mixed is replaced by one that intervals narrow on the same three tables, since [the handover is gone](../170-narrowing.md). The honesty gate keeps its limits, and gains a cut at 99% and three late answers that must each pass alone. One limit is wider, in one case: a single run's intervals may be 5% wider than the sample's, and not 1%, which assumed a frozen estimate. The case of rare events is nearly all room for unseen rows, now moves with its estimates, and first failed at 1.8%. In return the median over the seeds must be no wider. Second reader, by reading: coverage is tested more strictly; the limit on width is weaker for rare events alone. That limit is 1% again, since its cause is mended. Second reader of that, by reading: stricter, and an estimate from blocks gets the same skew as before. `crates/model/src/scan/sample.rs` loses its assertion about the deleted `own_part_of`, and `storage`'s test of the default share has the new defaults. Second reader of those two, by reading: as strict; the function is gone, and the old defaults are still tested beside the new.
+- `crates/node/src/jobs/sample_shuffle.rs`: the test that hashes rise with the level and the block leaves out the extreme rows, which [are now scattered](../240-spreading-the-candidates.md). A new test demands that they are. Second reader, by reading: as strict for every other level. The coordinator's sort restores the order of the extreme rows.
 - `tests/api/test_misleading_estimates.py::test_an_estimate_beside_a_value_so_far_may_stop_but_is_not_counted_as_usable`: its `max(kg)` now has [a narrow, certain interval](../173-what-has-no-interval-yet.md), and is usable. Two maxima that have none take its place, with the old expectation. The audit's check that a job stops only when tight passes over values so far, which had no intervals before. Second reader, by reading: as strict, since those columns had no intervals to check before.
 - `tests/streams/test_held_up_senders.py`: the tests of a batch that is still arriving and of refusals after a freeze now ask for an `idle` of 5 s, which was the default. With [the new default](../105-a-pause-is-not-an-end.md), the first waited in vain for the clock, and neither could have made a record late. So does `tests/api/test_python.py::test_windows_are_followed_and_resumed`, which reads the last window of a load. `tests/streams/test_senders.py::test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream` sends only bad lines, so it now demands [exit code 1 and its message](clients-send-of-only-rejected-lines-succeeds.md). Second reader, by reading: as strict. The `idle` restores the conditions that the tests had, and the sender must still account for all 12,000 lines.
 - `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`: its shell ends its child by SIGTERM, since [a SIGKILL there now fails the attempt](programs-killed-pipeline-member.md). Its Python mapper still sends SIGKILL, to a process and to a group. Second reader, by reading: as strict. The same system call must reach a child, and its exit status is still checked.
@@ -165,10 +166,11 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - After that reading, the cached chaos run excuses no crash or failed job. It still skips `each_record_once` when it gives up; the audit of streams with the cache on checks that.
 - `tests/external/test_kafka.py` (`no_window_closes_without_the_records_of_a_new_partition`, `offsets_that_expire_unread_stop_the_stream`) and `tests/external/test_topic_history.py`: they demanded that a stream stop when its topic gains a partition. A stream now follows it. The first window must hold the new partition's record, the table must hold it as on time, and a halt for lost offsets must outlast the growth. The warning on a stopped stream's answers, which the last of them also checked, is demanded by `test_changing_topics.py`. Second reader: as strict, and called for. A window that lacked the new partition's record would count 1, and fail. `test_openapi.py` only gains `PATCH` among the methods that it compares, which is stricter.
 - With [views and saved tables](../260-views-and-saved-tables.md), `tests/sql/test_sql.py` demands that `DROP TABLE` of an added table name `table drop`, and refuses `CREATE INDEX` in place of `CREATE TABLE ... AS`. `tests/api/test_postgres_tools.py` demands that a temporary view be read in its own session, and the table in another, where it demanded a refusal. Second reader, by reading and running them: reversed by decision, and as strict. Both statements must still be refused with advice, the view must still be listed in one session only, and each session's count is now exact.
-- `tests/streams/test_across_windows.py` demanded that every function across windows be refused. [Those that look back in the order of the windows now run](../280-alerts.md), so seven of its twelve refusals became checks of values, against DuckDB or by hand. The other five stay, with nine new ones. The test that read such values from the table of windows went, since `test_windows.py` queries that table. Awaiting a second reader.
+- `tests/streams/test_across_windows.py` demanded that every function across windows be refused. [Those that look back in the order of the windows now run](../280-alerts.md), so seven of its twelve refusals became checks of values, against DuckDB or by hand. The other five stay, with nine new ones. The test that read such values from the table of windows went, since `test_windows.py` queries that table. Second reader, by reading and running it: reversed by decision, and as strict. Each former refusal has exact values or is still refused, and the five queries within a window keep theirs. Over 50 other calls matched DuckDB or were refused.
 - `tests/api/test_dashboards.py::test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone`: it demanded that 13 queries be refused outside UTC. It now demands the answer in Tokyo of 11, and still the refusal of the two that go to the catalog. Second reader, by reading: reversed by decision. All 13 queries stay. Each of the 11 demands its rows, and that of `current_date` is reworded to be checkable.
 - `tests/sql/test_sql.py::REFUSALS`, `tests/sql/slt/casts.slt` and `crates/sql/src/tests/planning.rs::what_cannot_be_repeated_or_is_not_a_query_is_refused`: `string_agg`, `array_agg`, `DISTINCT ON` and a cast to `JSON` were to be refused, and now run. `test_ordered_aggregates.py` and `test_builtins.py` demand DuckDB's answers and a fixed order of ties. `first_value` is still refused, with other advice. Second reader, by reading: reversed by decision. Each refusal that went has a check of values, and a number or a list as `JSON` is still refused.
-- `tests/faults/test_membership.py::test_another_build_neither_joins_nor_resumes_a_job` demanded that a node of another build not start, and that a batch job fail under it. [Builds may now share a cluster](../282-rolling-upgrades.md). `tests/faults/test_rolling_upgrade.py` demands instead that such a node map no chunk of the other's job, nor take it over when its coordinator dies; and it still demands the same failure once the old build is gone, and that a node of another stored format is refused. Awaiting a second reader.
+- `tests/faults/test_membership.py::test_another_build_neither_joins_nor_resumes_a_job` demanded that a node of another build not start, and that a batch job fail under it. [Builds may now share a cluster](../282-rolling-upgrades.md). `tests/faults/test_rolling_upgrade.py` demands instead that such a node map no chunk of the other's job, nor take it over when its coordinator dies; and it still demands the same failure once the old build is gone, and that a node of another stored format is refused. Second reader, by reading and running it: reversed by decision, and as strict. The other build's counts of mapped chunks and of takeovers must both be zero, and the answer exact.
+- `tests/faults/test_returning_nodes.py::test_a_node_that_slept_through_an_upgrade_does_not_rejoin` loses its mark and is renamed, with the same steps and assertion, since two builds may share a cluster. A new expected failure keeps [its bug](jobs-old-build-wakes-and-rejoins.md) for a change of format. `tests/support/kafka.py` gives Kafka's internal topics as many replicas as there are brokers, which changes nothing with three, and no assertion.
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` loses its excuse. `tests/faults/test_long_merges.py` gains the mark `measured`, and `crates/sim/tests/stories/deaths.rs::nodes_that_come_back_relieve_a_busy_survivor_of_a_rebuild` loses its mark. No limit or workload changed. A second reader found the first and the last stricter, and the second unchanged but for the cores that it gets.
 - `crates/protocol/src/scheduling/tests.rs` demanded that 500 refreshes take 40% of a node. [Now](../220-how-long-clients-have-waited.md) it demands that they take 15%, and that an overdue one has its own floor. A second reader agreed: the shares are still exact, and 15% is the design's limit.
 - `tests/api/test_following.py::test_a_query_of_a_large_table_waits_for_a_slow_listing_of_a_small_one` replaces a test, never released, that demanded `table_changed` there. [That behaviour was taken back](../210-what-a-wide-opening-waits-for.md), and it demands the right answer.
