@@ -896,6 +896,74 @@ The recorders' other checks held too, and both cached runs used the cache. Clien
 - A quiet machine, `streams --setup embedded` without `--cached`, `--setup topic`, `batch --embedded`, `--wrong-clock` and `--plant`.
 - The fourteenth audit's added faults, P10 to P13, P25, P40, P53 to P58, and most of P66 to P80.
 
+## 17. The build of 301256f0
+
+**No record was lost or doubled, no answer or window was wrong, and no job failed. P2 was broken in 1 of 3,920 waits. Both batch runs
+also report P33 once, through an error of the checker.** A seventeenth auditor, who wrote neither the engine nor the recorders, made each
+run once, with seed 1799415580, left nothing out and changed no check. All seven went at once, at a load of 42 to 162 on 32 cores.
+
+The first five are those of `make audit`. Only `topic` adds partitions, and this seed puts `change_builds` 29th of 31 faults with Kafka,
+which k23 did not reach. So the last two were added, before any result was known.
+
+| Run | Recorder and options | Faults | Took | Broken |
+| --- | --- | --- | --- | --- |
+| b38 | `batch --seconds 480` | 29, of all 27 kinds | 639 s | P2: 1 of 1,926; P33: 1 of 1,266 |
+| b39 | `batch --cached --seconds 480` | 29, of all 27 kinds | 645 s | P33: 1 of 1,348 |
+| k23 | `streams --setup kafka --seconds 550` | 25 | 708 s | none |
+| e31 | `streams --setup embedded --seconds 350` | 17, with one change of builds | 486 s | none |
+| e32 | the same with `--cached` | 17, with one change of builds | 480 s | none |
+| t17 | `streams --setup topic --seconds 350` | 17, while 4 partitions became 9 | 520 s | none |
+| k24 | `streams --setup kafka --seconds 240 --faults change_builds,change_builds,kill_node,kill_broker` | 9, with four changes of builds | 395 s | none |
+
+### Broken
+
+| Run | Promise | What happened | Cause |
+| --- | --- | --- | --- |
+| b38 | P2 | A program waited 10.9 s, at a load of 131. The node that its client was reading from was killed 5 s after `kill_all` had healed, before the job had recovered. | The second recovery took 5.9 s. b36 had the same pattern. Not traced further. |
+| b38, b39 | P33 | A submit got 400, "There is no table named churn". | **The reply was right.** The table had been dropped 7 and 9 s before, and its new `add` was waiting for the store. The client sends one key three times at once, and one refusal was noted 4.5 and 0.3 ms after the `done` of another. `accepted_at` in `check.py` takes any `done` for an acceptance, even a refused one, so it did not excuse the last. The check has not been mended. |
+
+### Held
+
+| Promise | Checks in b38 and b39 | | Promise | Checks in the other five |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 824 | | P7 the same window for every reader | 103,329 |
+| P4 exact answers of the main load | 1,310 | | P8 no acknowledged record is lost | 1,266,168 |
+| P4 sort keys, subqueries, everyday SQL | 2,668 | | P44 a window equals DuckDB's | 19,663 |
+| P5 receipts recompute | 4,185 | | P103 a topic has each window once | 1,142 |
+| P6 never backward | 5,421 | | P104 a webhook gets each window | 1,873 |
+| P23 no job fails | 1,671 | | P105 an alteration stays | 99 |
+| P89 estimates improve | 62 | | P106 retention | 11,856 |
+
+The recorders' other checks held too, and both cached runs used the cache. Clients got 869 `queued` statuses, and no 429. Of the 112 jobs that
+no fault met, the slowest had a usable estimate after 7.8 s.
+
+### Can the authors' own checks fail?
+
+Yes, but P105 and P106 are narrower than their promises, and `--corrupt` plants no error for them or for P103. So twelve were planted by hand
+in k24's record. Nine were found: a topic's window repeated, missing or out of order; a webhook's missing, or repeated with another body; a lost
+column; a record that expires early, or never; and a window without its record. These three were missed:
+
+- **An acknowledged record of the expiring stream that never appears.** P106 judges only records that some read of the table saw. By hand, each
+  of the 2,364 acknowledged ones was in a read of the table or in a window; 17 only in a window.
+- **Every alteration is refused.** P105 skips replies other than 200. All 99 here were 200.
+- **A new lateness or retention is lost.** P105 compares only columns, and only in the replies to later alterations, so not after the last restart.
+
+By reading:
+
+- P89 skips a job without two estimates that are far enough apart, and a run in which it judged none would pass. It asks for 0.8 of the
+  width where theory gives at most 0.5, so it finds frozen intervals but not slow ones.
+- The webhook that is down never comes back, so nothing checks that its windows were kept.
+- `change_builds` swaps in the same code with another fingerprint. Nodes' logs show both, but no check demands that a job moved.
+
+`--corrupt` found all 16 errors in k24's record.
+
+### Not exercised
+
+- The changes after this build: among them a wide opening's refresh after a recovery, the wait for a small table's listing, and read-only transactions.
+- Views, saved tables, alerts, lakes, compactions, `as_of`, a migration, and a batch client during an upgrade: [the list](promises.md) names their tests.
+- With Kafka, `drain_node`, `cut_from_store` and `pause_all`; the last also with the embedded stores.
+- A quiet machine, `batch --embedded`, `--wrong-clock` and `--plant`, and the fourteenth audit's added faults.
+
 ## make chaos
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third

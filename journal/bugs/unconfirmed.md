@@ -57,3 +57,9 @@ It has not been reproduced on a quiet machine.
 
 In one audit, with the store away, an `until_error` job that read a whole cached table ended as `stopped` at coverage 1, with right rows but no receipt.
 `coordinator/driver.rs` relabels a final answer whose files are unconfirmed. It has no test yet.
+
+In [the seventeenth audit](../audit/runs.md), at a load of 131, a program went 10.9 s without a refresh. A node was killed while the job was still recovering from the
+death of all nodes. The sixteenth saw the same. It has not been tried on a quiet machine.
+
+The batch audit can report P33 wrongly: `accepted_at` takes a refused request's `done` for an acceptance, so a racing submit's right 400 is not excused.
+That happened in both of the seventeenth audit's batch runs. The same entry lists three errors that the checks of P105 and P106 miss.
