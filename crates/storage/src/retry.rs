@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use backon::{BackoffBuilder, ConstantBuilder, Retryable};
+use backon::{BackoffBuilder, ConstantBuilder, ExponentialBuilder, Retryable};
 use firstlight_model::Failure;
 use tokio::time::Instant;
 
@@ -52,6 +52,17 @@ pub fn every(pause: Duration, timeout: Duration) -> impl BackoffBuilder {
     std::iter::from_fn(move || (Instant::now() < deadline).then_some(pause))
 }
 
+/// The pauses between repeats of something that every node does when etcd is slow, and that makes it slower. The first
+/// three are zero, so that a single fault is met at once. The rest double, with jitter, up to between 4 and 8 seconds.
+pub(crate) fn easing_off() -> impl Iterator<Item = Duration> {
+    let growing = ExponentialBuilder::new()
+        .with_min_delay(Duration::from_millis(250))
+        .with_max_delay(Duration::from_secs(4))
+        .with_jitter()
+        .without_max_times();
+    [Duration::ZERO; 3].into_iter().chain(growing.build())
+}
+
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
@@ -68,6 +79,13 @@ mod tests {
         };
         assert!(retry_transient_with(policy, attempt).await.is_err());
         count.get()
+    }
+
+    #[test]
+    fn easing_off_starts_at_once_and_settles_at_a_bounded_pause() {
+        let pauses = Vec::from_iter(easing_off().take(100).map(|pause| pause.as_secs_f64()));
+        assert_eq!(pauses[..3], [0.0; 3]);
+        assert!(pauses[10..].iter().all(|pause| (3.9..8.1).contains(pause)), "{pauses:?}");
     }
 
     #[tokio::test]

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use super::{LeaseId, MetaBackend, with_timeout};
+use crate::retry::easing_off;
 
 /// At this rate, three consecutive renewals can fail before the key expires.
 const RENEWALS_PER_TTL: u32 = 4;
@@ -44,6 +45,12 @@ impl Lease {
     }
 }
 
+/// How a key was kept.
+enum Kept {
+    Renewed,
+    Recreated,
+}
+
 /// The background task behind a [`Lease`].
 struct Renewer {
     backend: Arc<dyn MetaBackend>,
@@ -65,11 +72,20 @@ impl Renewer {
     }
 
     async fn renew_forever(&mut self) {
+        let mut pauses = easing_off();
         loop {
             tokio::time::sleep(self.ttl / RENEWALS_PER_TTL).await;
             // Retry for as long as it takes, but warn only once for each outage.
             let mut warned = false;
-            while let Err(failure) = self.renew_or_recreate().await {
+            loop {
+                let failure = match self.renew_or_recreate(&mut pauses).await {
+                    Ok(Kept::Renewed) => {
+                        pauses = easing_off();
+                        break;
+                    }
+                    Ok(Kept::Recreated) => break,
+                    Err(failure) => failure,
+                };
                 if !std::mem::replace(&mut warned, true) {
                     tracing::warn!(key = self.key, %failure, "cannot renew an announced key; still trying");
                 }
@@ -79,12 +95,17 @@ impl Renewer {
     }
 
     /// Renews the lease or, if it has already expired, writes the key again under a new one.
-    async fn renew_or_recreate(&mut self) -> Result<(), Failure> {
+    ///
+    /// A renewal never waits. A new lease waits for the next of `pauses`: it costs the store two writes and every watcher an
+    /// event, which is wasted while the store is too slow to keep it.
+    async fn renew_or_recreate(&mut self, pauses: &mut impl Iterator<Item = Duration>) -> Result<Kept, Failure> {
         let key = &self.key;
-        if !with_timeout("renew", key, self.backend.renew(key, self.lease)).await? {
-            self.lease = with_timeout("announce", key, self.backend.lease(key, self.value.clone(), self.ttl)).await?;
-            tracing::info!(key, "an announced key had expired, and is back");
+        if with_timeout("renew", key, self.backend.renew(key, self.lease)).await? {
+            return Ok(Kept::Renewed);
         }
-        Ok(())
+        tokio::time::sleep(pauses.next().unwrap_or_default()).await;
+        self.lease = with_timeout("announce", key, self.backend.lease(key, self.value.clone(), self.ttl)).await?;
+        tracing::info!(key, "an announced key had expired, and is back");
+        Ok(Kept::Recreated)
     }
 }

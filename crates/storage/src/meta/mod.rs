@@ -180,7 +180,7 @@ impl MetaStore {
     /// Watches a small prefix until the last receiver is dropped. The receiver starts with a fresh listing.
     ///
     /// Snapshots lag by up to half a second and may skip states, but never go backwards. While the store is
-    /// unreachable, the last one stays.
+    /// unreachable, the last one stays. If etcd's members keep failing in turn, the lag can reach 8 seconds.
     pub async fn watch(&self, prefix: &str) -> Result<watch::Receiver<Snapshot>, Failure> {
         let (sender, receiver) = watch::channel(Arc::new(self.list(prefix).await?));
         self.backend.clone().follow(prefix.to_owned(), sender)?;

@@ -11,14 +11,18 @@ use futures::TryStreamExt;
 use serde_json::json;
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::io::StreamReader;
 
 use super::{Etcd, wire};
 use crate::meta::{DEADLINE, Listing, MetaBackend, Snapshot, publish};
+use crate::retry::easing_off;
 
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// A watch that has been open this long has settled, and its next moves to another member are prompt again.
+const SETTLED_AFTER: Duration = Duration::from_secs(15);
 
 pub(super) async fn follow(etcd: &Etcd, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
     tokio::select! {
@@ -64,13 +68,27 @@ struct Watcher<'a> {
 
 impl Watcher<'_> {
     /// Applies changes, failing over between members, until etcd has compacted those since our revision.
+    ///
+    /// When every member is slow, the preferred one changes with almost every request. Each move costs etcd a connection
+    /// and a search of its history, so a watch that keeps moving stays longer each time, and reads on meanwhile.
     async fn run_until_compacted(mut self) {
         let mut preferred = self.etcd.members.preferred();
+        let (mut stays, mut stay_until) = (easing_off(), Instant::now());
         loop {
-            let member = *preferred.borrow_and_update();
+            let (member, opened_at) = (*preferred.borrow_and_update(), Instant::now());
+            let must_move = async {
+                sleep_until(stay_until).await;
+                _ = preferred.wait_for(|&other| other != member).await;
+            };
             let outcome = tokio::select! {
                 outcome = self.apply_changes_from(member) => outcome,
-                _ = preferred.changed() => continue,
+                () = must_move => {
+                    if opened_at.elapsed() >= SETTLED_AFTER {
+                        stays = easing_off();
+                    }
+                    stay_until = Instant::now() + stays.next().unwrap_or_default();
+                    continue;
+                }
             };
             let Err(error) = outcome else { return };
             tracing::debug!(prefix = self.prefix, %error, "a watch is reconnecting");
