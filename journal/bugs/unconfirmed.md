@@ -58,3 +58,6 @@ It has not been reproduced on a quiet machine.
 
 In one audit, with the store away, an `until_error` job that read a whole cached table ended as `stopped` at coverage 1, with right rows but no receipt.
 `coordinator/driver.rs` relabels a final answer whose files are unconfirmed. It has no test yet.
+
+**Open:** on 400 machines under the full load, three etcd members of 2 cores each ran out of CPU, and the cluster had not recovered 7 minutes later. It was seen once, and has no test.
+Watches and lost leases now ease off, but that has not been tried at this size, and [the first cause is not proved](../213-an-etcd-that-stayed-overloaded.md).
