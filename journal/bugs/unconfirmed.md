@@ -64,3 +64,6 @@ death of all nodes. The sixteenth saw the same. It has not been tried on a quiet
 
 The batch audit can report P33 wrongly: `accepted_at` takes a refused request's `done` for an acceptance, so a racing submit's right 400 is not excused.
 That happened in both of the seventeenth audit's batch runs. The same entry lists three errors that the checks of P105 and P106 miss.
+
+**Open:** on 400 machines under the full load, three etcd members of 2 cores each ran out of CPU, and the cluster had not recovered 7 minutes later. It was seen once, and has no test.
+Watches and lost leases now ease off, but that has not been tried at this size, and [the first cause is not proved](../213-an-etcd-that-stayed-overloaded.md).
