@@ -3,15 +3,15 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 35 | 0 |
-| Wrong answers | 197 | 0 |
+| Wrong answers | 197 | 1 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 108 | 28 |
-| **All** | 412 | 29 |
+| Other broken promises | 108 | 29 |
+| **All** | 412 | 31 |
 
 ## Open, and losing data or giving a wrong answer
 
-None is known.
+- Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's. ([More](sql-new-forms-differ-rarely.md))
 
 The counts leave out [the issues that no test shows](../../docs/limits.md#late-answers). Those are
 late answers, and ways in which one job can harm others. None of them loses records or gives a wrong answer.
@@ -166,6 +166,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
+| [Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's](sql-new-forms-differ-rarely.md) | **open** | new |
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
 | [`AT TIME ZONE` shifts `now()` and `to_timestamp(n)` the wrong way](sql-now-is-a-local-time.md) | fixed | new |
 | [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |
@@ -382,6 +383,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | **open** | views, by reading |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
@@ -390,7 +392,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
-| [A node that was frozen during an upgrade rejoins with its old build, and then no node of the new one can start](jobs-old-build-wakes-and-rejoins.md) | **open** | new |
+| [A node that was frozen during an upgrade to a new format rejoins with its old build, and then no node of the new one can start](jobs-old-build-wakes-and-rejoins.md) | **open** | new |
 | [When one link between two nodes is down, a job in stages can go over 10 s without a refresh](jobs-one-link-down-delays-a-refresh.md) | **open** | new |
 | [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | fixed | new |
 | [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |

@@ -44,6 +44,7 @@ These were found by reading, or seen once. None has a test yet.
 - A node that woke after its name had been given to another kept taking partitions and jobs from it. Nothing was lost (seen once).
 - After etcd is lost, a first token that had been revoked is valid again; and a later `cluster up -- X` forgets earlier options of the nodes (both by reading).
 - A mapper whose node could not open files was tried three times on that node, and failed its job ([the fourteenth audit](../audit/runs.md)).
+- A node of 128 MiB, built with little optimisation, once peaked at 163 MiB, just over the promised 160. It had built a sample, and ran four queries at a time on 1.2 million rows. Two more runs of nearly the same queries peaked at 154 and 150 MiB, the last beside 140 on an earlier build. Larger code and [pages that share memory](../231-ranks-in-place-of-sorting.md) are both possible causes.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
@@ -57,3 +58,12 @@ It has not been reproduced on a quiet machine.
 
 In one audit, with the store away, an `until_error` job that read a whole cached table ended as `stopped` at coverage 1, with right rows but no receipt.
 `coordinator/driver.rs` relabels a final answer whose files are unconfirmed. It has no test yet.
+
+In [the seventeenth audit](../audit/runs.md), at a load of 131, a program went 10.9 s without a refresh. A node was killed while the job was still recovering from the
+death of all nodes. The sixteenth saw the same. It has not been tried on a quiet machine.
+
+The batch audit can report P33 wrongly: `accepted_at` takes a refused request's `done` for an acceptance, so a racing submit's right 400 is not excused.
+That happened in both of the seventeenth audit's batch runs. The same entry lists three errors that the checks of P105 and P106 miss.
+
+**Open:** on 400 machines under the full load, three etcd members of 2 cores each ran out of CPU, and the cluster had not recovered 7 minutes later. It was seen once, and has no test.
+Watches and lost leases now ease off, but that has not been tried at this size, and [the first cause is not proved](../213-an-etcd-that-stayed-overloaded.md).
