@@ -39,6 +39,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 200 [The new policy on 400 machines](200-the-new-policy-on-400-machines.md)
 - 210 [What a wide opening waits for](210-what-a-wide-opening-waits-for.md)
 - 211 [Planning and stopping in a rush](211-planning-and-stopping-in-a-rush.md)
+- 212 [The full load on 400 machines](212-the-full-load-on-400-machines.md)
 - 213 [An etcd that stayed overloaded](213-an-etcd-that-stayed-overloaded.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
