@@ -54,7 +54,7 @@ As in entry 200, and unlike the 75 s, the table is 4 billion `compacted` rows in
 - The table has samples by `customer_id` and `shipment_id`. We did not separate their part in the lookups' gain from the scheduler's.
 - The heavy jobs' exact answers are checked in full. They and the stream start 10 s before the analysts, or 34 and 22 s on days 4 and 5.
 
-This build waited 0.15 s for the listing of a small table beside a large one. A later change may put that back to 2 s, which would show in the joins with `depots`.
+This build waited 0.15 s for the listing of a small table beside a large one. `f94af62a` has since put that back to 2 s, which may slow the joins with `depots`.
 
 The three samples took 288 s in all. The main one took 186 s and moved 78 partitions. One store server held far more than its share and was saturated, so that some reads failed after 75 to 100 s and were mapped again.
 
