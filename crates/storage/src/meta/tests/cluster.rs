@@ -2,12 +2,16 @@
 
 use std::fs::{self, File};
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use serde_json::{Value, json};
 
 use super::*;
 
 const FIRST_PORT: u16 = 23_791;
+
+/// Addresses are counted out, since two random ones can be the same.
+static NEXT_CLUSTER: AtomicU8 = AtomicU8::new(1);
 
 pub(super) struct EtcdCluster {
     pub(super) endpoints: Vec<String>,
@@ -20,7 +24,8 @@ impl EtcdCluster {
         let dir = tempfile::tempdir().unwrap();
         // Ports are free because the address is this cluster's own, and the kernel hands out only higher ones. Probing
         // for one would not do: a process that another test is starting can keep the probe's socket open.
-        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let (process, number) = (std::process::id(), NEXT_CLUSTER.fetch_add(1, Relaxed));
+        let host = format!("127.{}.{}.{number}", 1 + process / 256 % 254, process % 256);
         let urls: Vec<_> = (FIRST_PORT..).take(2 * size).map(|port| format!("http://{host}:{port}")).collect();
         let (endpoints, peers) = urls.split_at(size);
         let roster: Vec<_> = peers.iter().enumerate().map(|(index, peer)| format!("m{index}={peer}")).collect();
