@@ -3,15 +3,15 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 35 | 0 |
-| Wrong answers | 197 | 1 |
+| Wrong answers | 198 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
 | Other broken promises | 108 | 29 |
-| **All** | 412 | 31 |
+| **All** | 413 | 30 |
 
 ## Open, and losing data or giving a wrong answer
 
-- Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's. ([More](sql-new-forms-differ-rarely.md))
+None is known.
 
 The counts leave out [the issues that no test shows](../../docs/limits.md#late-answers). Those are
 late answers, and ways in which one job can harm others. None of them loses records or gives a wrong answer.
@@ -166,7 +166,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
-| [Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's](sql-new-forms-differ-rarely.md) | **open** | new |
+| [Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's](sql-new-forms-differ-rarely.md) | fixed | new |
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
 | [`AT TIME ZONE` shifts `now()` and `to_timestamp(n)` the wrong way](sql-now-is-a-local-time.md) | fixed | new |
 | [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |

@@ -18,10 +18,9 @@
 | a `RANGE` frame that is too narrow to hold any value of its key | a wider frame |
 | a `RANGE` offset written `1.5e-1`, or `1.` over integers | `0.15`, or `1` |
 | `median` of timestamps over a window | the median of `epoch(t)` |
-| `strptime` with `%H %p`, a wrong weekday, or `,%f` of under six digits | `%I %p`; text without the weekday; `.%f` |
 | `sqrt('4')` | a cast to `DOUBLE` |
 
-**Cause.** chrono refuses the forms of `strptime`. DataFusion refuses all the others but the narrow frame, most of them while it builds the plan, before our own casts are added. The frame's offsets
+**Cause.** DataFusion refuses all but the narrow frame, most of them while it builds the plan, before our own casts are added. The frame's offsets
 are [rounded inwards](sql-range-offset-rounded.md), and so cross.
 
 **Tried.** Each needs its own rewrite of the syntax. `ROLLUP((a, b))`, `lag(x IGNORE NULLS)` and `INTERVAL (-2) DAY` have theirs in

@@ -1,10 +1,10 @@
 """DuckDB's functions of JSON, text and times that DataFusion lacks."""
 
+from collections import Counter
 from datetime import datetime
 
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 DOCUMENTS = [
@@ -125,14 +125,94 @@ def test_where_duckdb_and_postgresql_differ_a_rare_value_is_postgresqls(judge):
     assert judge.ask(sql) == [("1b", ("b", "c"), None)]
 
 
-@known_bug("sql-new-forms-differ-rarely", match="got")
+MEMBERS = """(SELECT id, k, j -> 'a' AS a, (j -> 'a')::VARCHAR AS quoted, '"6"' AS plain
+    FROM (SELECT id, k, CASE WHEN x > 0 THEN '{"a": "' || x || '"}' ELSE '{"a": null}' END j FROM t)) m"""
+PAIRED = f"(SELECT *, {{'x': a, 'y': plain}} AS pair FROM {MEMBERS}) p"
+CARRIED = [
+    "a",
+    "coalesce(a, '7')",
+    "CASE WHEN k > 1 THEN a END",
+    "nullif(a, 'null')",
+    "greatest(a, a)",
+    "[a][1]",
+    "unnest([a])",
+    "pair.x",
+    "pair.y",
+    "(SELECT a)",
+    "lag(a) OVER (ORDER BY id)",
+    "arg_max(a, id) OVER (PARTITION BY k)",
+    "plain::JSON",
+    "TRY_CAST(plain AS JSON)",
+    "json(plain)",
+    "plain",
+    "quoted",
+    "a || ''",
+]
+
+
 @cases(
-    member_cast_later="""SELECT TRY_CAST(a AS INT) FROM (SELECT '{"a": "5"}' -> 'a' AS a)""",
-    short_fraction="SELECT try_strptime('10:05:01,5', '%H:%M:%S,%f')",
-    column_named_as_a_unit="SELECT date_diff(day, DATE '2020-01-01', dt) FROM (SELECT 'year' AS day, dt FROM t)",
+    **{f"of {value}": f"SELECT id, TRY_CAST({value} AS INT) FROM {PAIRED}" for value in CARRIED},
+    strict=f"SELECT a::INT, a::DOUBLE, a::DECIMAL(5, 1), a::VARCHAR FROM {MEMBERS} WHERE a::INT IS DISTINCT FROM 7",
+    alias="""SELECT '{"a": "2024-01-31"}' -> 'a' AS a, TRY_CAST(a AS DATE)""",
+    key=f"WITH w AS (FROM {MEMBERS}) SELECT TRY_CAST(a AS INT), sum(TRY_CAST(a AS INT)) FROM w GROUP BY 1",
+    aggregates=f"""SELECT TRY_CAST(min(a) AS INT), TRY_CAST(arg_min(a, id) AS INT), TRY_CAST(min(plain) AS INT),
+        TRY_CAST(list(a ORDER BY id)[1] AS INT), count(a)::INT FROM {MEMBERS} GROUP BY k""",
+    union=f"SELECT TRY_CAST(a AS INT) FROM (SELECT plain AS a FROM {MEMBERS} UNION ALL SELECT a FROM {MEMBERS})",
+    join=f"SELECT u.id, TRY_CAST(a AS INT), TRY_CAST(plain AS INT) FROM u JOIN {MEMBERS} ON TRY_CAST(a AS INT) = y",
+    outer_column=f"SELECT id FROM {MEMBERS} WHERE EXISTS (FROM u WHERE y = TRY_CAST(m.a AS INT))",
+    unpivoted=f"SELECT TRY_CAST(v AS INT) FROM {MEMBERS} UNPIVOT (v FOR n IN (a))",
+    no_json="""SELECT TRY_CAST('"' || s || '"' AS INT), TRY_CAST(s AS INT) FROM t""",
 )
-def test_a_rarer_value_is_duckdbs(judge, sql):
+def test_a_cast_drops_the_quotes_of_json_and_of_no_other_text(judge, sql):
     judge.check(sql)
+
+
+READINGS = {
+    "%H %p": ["1 PM", "12 am", "12 PM", "0 PM", "13 PM"],
+    "%I": ["12", "3", "0"],
+    "%a %Y-%m-%d": ["Mon 2024-01-02", "tue  2024-1-2 ", "Tuesday 2024-01-02", "Mon 2023-02-29", "Mon2024-01-02"],
+    "%A %B": ["Friday March", "Fri March", "Friday Mar", "Friday Marché"],
+    "%S,%f": ["1,5", "1,123456", "1,1234567", "1,", "1"],
+    "%S.%g": ["1.05", "1.1234", "1"],
+    "%f%S": ["12345601"],
+    "%Y %j": ["2024 60", "2023 366", "2023 367", "12345 1", "-5 1"],
+    "%Y %j %m": ["2024 60 3"],
+    "%d %d": ["1 2", "12"],
+    "%c": [" 2024-01-02 03:04:05", "2024-01-02 24:00:00", ""],
+    "%H %z": ["1 +02", "1 -0230", "1 +02:30", "1 +01:30:10", "1 +2", "1 +02:", "1 Z"],
+}
+
+
+@pytest.mark.parametrize("pattern", READINGS)
+def test_strptime_reads_just_what_duckdb_reads(judge, pattern):
+    judge.check(f"SELECT s, try_strptime(s, '{pattern}') FROM {rows('s', READINGS[pattern])}")
+
+
+@pytest.mark.parametrize("function", ["date_diff", "datediff", "date_sub"])
+@cases(
+    column="SELECT {call} FROM (SELECT 'year' AS day, dt FROM t)",
+    alias="SELECT 'year' AS day, {call} FROM t",
+    outer_column="SELECT (SELECT max({call}) FROM t) FROM (SELECT 'year' AS day)",
+    two_columns="SELECT {call} FROM t, (SELECT 'year' AS day) a, (SELECT 'month' AS day) b",
+)
+def test_a_unit_that_could_be_a_column_of_units_needs_quotes(judge, function, sql):
+    assert "Put it in quotes" in judge.ask(sql.format(call=f"{function}(day, DATE '2020-01-01', dt)"))
+
+
+@pytest.mark.parametrize("function", ["date_diff", "date_sub"])
+@cases(
+    no_column="SELECT {call} FROM t",
+    date_column="SELECT {call} FROM (SELECT dt AS day, dt FROM t) WHERE {call} > 0",
+    ungrouped_column="SELECT {call}, count(*) FROM (SELECT k AS day, dt FROM t) GROUP BY 1 HAVING {call} > 0",
+    own_alias="SELECT {call} AS day FROM t ORDER BY {call}",
+    merged_column="SELECT {call} FROM (SELECT k AS day, dt FROM t) a JOIN (SELECT k AS day FROM u) b USING (day)",
+    in_a_join="SELECT t.id, u.id FROM t JOIN u ON {call} > y",
+    out_of_scope="SELECT n, 'year' AS day FROM (SELECT {call} n FROM t)",
+)
+def test_any_other_unit_needs_no_quotes(judge, function, sql):
+    bare, quoted = (judge.ask(sql.format(call=f"{function}({it}, DATE '2020-01-01', dt)")) for it in ("DAY", "'day'"))
+    assert isinstance(bare, list), bare
+    assert Counter(bare) == Counter(quoted)
 
 
 def test_the_spellings_of_trino_spark_and_mysql_are_understood(judge):
@@ -153,9 +233,11 @@ def test_json_may_be_nested_to_any_depth(judge):
     [
         ("SELECT '[1]' ->> '$[*]'", "json_array_length"),
         ("SELECT s ->> 'a' FROM t", "TRY_CAST(x AS JSON)"),
+        ("SELECT TRY_CAST([s -> 'a'] AS INT[]) FROM t", "->> in place of ->"),
         ("SELECT id ->> 'a' FROM t", "takes JSON as text"),
         ("SELECT printf('%999999999d', id) FROM t", "4 KiB"),
         ("SELECT printf('%99999999999s', s) FROM t", "4 KiB"),
+        ("SELECT try_strptime(s, '%j %j') FROM t", "%j only once"),
         ("SELECT strptime(s, '%Q') FROM t", "%Q is not supported"),
         ("SELECT ts AT TIME ZONE ('Mars/' || s) FROM t", "not a time zone"),
     ],

@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 IN_STAGES = pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in stages"])
@@ -89,9 +88,29 @@ def test_keys_that_are_equal_as_floats_give_an_asof_join_one_match(judge):
     assert judge.ask(sql) == [(8,)]
 
 
-@known_bug("sql-new-forms-differ-rarely", match="'K'")
-def test_unpivot_names_a_column_as_its_table_spells_it(judge):
-    judge.check("FROM u UNPIVOT (v FOR name IN (K, y))")
+@cases(
+    table="FROM u UNPIVOT (v FOR name IN (K, y))",
+    label="FROM u UNPIVOT (v FOR name IN (K AS Kk, Y))",
+    alias="FROM (SELECT k AS Kk, y AS Y FROM u) UNPIVOT (v FOR name IN (kK, y))",
+    selected="FROM (SELECT KK, a.Y FROM (SELECT k AS Kk, y FROM u) a) UNPIVOT (v FOR name IN (kk, Y))",
+    listed="WITH a(Id, Kk) AS (SELECT id, k FROM u) FROM a UNPIVOT (v FOR name IN (id, kk))",
+    listed_for_a_table="FROM u a(ID, Kk, y) UNPIVOT (v FOR name IN (id, kk))",
+    other_alias="SELECT name, sum(v) AS K FROM u UNPIVOT (v FOR name IN (K, y)) GROUP BY 1",
+    union="FROM (SELECT k AS Kk FROM u UNION ALL SELECT y AS KK FROM u) UNPIVOT (v FOR name IN (kk))",
+    merged="""FROM (SELECT * FROM (SELECT k AS Kk FROM t) a FULL JOIN (SELECT k AS Kk FROM u) b USING (KK))
+        UNPIVOT (v FOR name IN (kk))""",
+    columns="FROM (SELECT COLUMNS(*) FROM (SELECT k AS Kk FROM u)) UNPIVOT (v FOR name IN (kk))",
+    pivoted="FROM (SELECT s, id FROM t) PIVOT (sum(id) FOR s IN ('A', 'z')) UNPIVOT (v FOR name IN (a, Z))",
+    replaced="FROM (SELECT * REPLACE (k + 1 AS K) FROM u) UNPIVOT (v FOR name IN (k))",
+)
+def test_unpivot_names_a_column_as_its_table_spells_it(judge, sql):
+    judge.check(sql)
+
+
+def test_unpivot_keeps_the_capitals_of_a_files_column(judge, tmp_path):
+    (tmp_path / "boxes.csv").write_text("NetKg,TARE\n3,1\n")
+    judge.cluster.add_table("boxes", tmp_path / "boxes.csv")
+    assert sorted(judge.ask("FROM boxes UNPIVOT (v FOR name IN (netkg, Tare))")) == [("NetKg", 3), ("TARE", 1)]
 
 
 @IN_STAGES

@@ -69,6 +69,7 @@ impl Functions {
             Arc::new(aggregates::NameCasts),
             Arc::new(instants::Instants),
             Arc::new(formats::TemplateParsing),
+            Arc::new(forms::dates::BareUnits),
             Arc::new(interval_product::IntervalProduct),
             Arc::new(untyped_text::StandIns),
             Arc::new(members::Members),
@@ -132,6 +133,12 @@ impl Catalog {
         let columns =
             sources.into_iter().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
         columns.map(|(planned, stored)| (planned.name().clone(), stored.name().clone()))
+    }
+
+    /// How `table` spells the name of a column, which is given in lower case.
+    pub(super) fn spelling(&self, table: &str, column: &str) -> Option<&String> {
+        let source = self.sources.get(table)?;
+        Some(source.table.schema().fields().get(source.schema.index_of(column).ok()?)?.name())
     }
 
     /// The names of the tables' columns that `*` leaves out.

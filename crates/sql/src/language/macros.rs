@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use firstlight_model::SqlEdition;
 
+use super::forms::dates::BARE_UNIT;
 use super::untyped_text::TIME_BESIDE;
 use super::walk::visit_expressions_mut;
 use crate::error::Result;
@@ -37,7 +38,9 @@ fn definition(name: &str, arguments: &[&Expr], has_zone: bool) -> Option<String>
         ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => {
             return date_diff(&unit.value.clone().into_string()?, has_zone);
         }
-        ("date_diff" | "datediff", [Expr::Identifier(unit), _, _]) => return date_diff(&unit.value, has_zone),
+        ("date_diff" | "datediff", [Expr::Identifier(unit), _, _]) => {
+            return Some(format!("(\"{BARE_UNIT}\"($1, {}))", date_diff(&unit.value, has_zone)?));
+        }
         ("isoyear" | "millisecond" | "microsecond", [_]) => return Some(format!("date_part('{name}', $1)")),
         ("weekofyear", [_]) => "date_part('week', $1)",
         ("day_of_week", [_]) => "date_part('isodow', $1)",

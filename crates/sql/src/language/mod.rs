@@ -44,6 +44,7 @@ mod hidden_columns;
 mod instants;
 mod interval_product;
 mod intervals;
+mod json_casts;
 mod kernel;
 mod lists;
 mod lone_subquery;
@@ -181,7 +182,7 @@ impl Query {
     }
 
     fn of(
-        Syntax { mut statement, mentioned, mut spellings, folded_fields, words, window_call }: Syntax,
+        Syntax { mut statement, mentioned, mut spellings, aliases, folded_fields, words, window_call }: Syntax,
         environment: Environment,
         tables: &Tables,
     ) -> Result<Query> {
@@ -195,7 +196,7 @@ impl Query {
         if environment.edition != SqlEdition::First {
             group_by_all::mark(&mut statement)?;
         }
-        let plan = rules::apply(binder::plan(statement, &catalog)?, environment, &folded_fields)?;
+        let plan = rules::apply(binder::plan(statement, &aliases, &catalog)?, environment, &folded_fields)?;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());

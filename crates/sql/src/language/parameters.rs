@@ -19,9 +19,9 @@ use crate::semantics::CONFIG;
 
 /// The SQL types of the parameters whose types can be inferred from their context, by name.
 pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
-    let Syntax { mut statement, mentioned, .. } = Syntax::parse(sql)?;
+    let Syntax { mut statement, mentioned, aliases, .. } = Syntax::parse(sql)?;
     hidden_columns::exclude_from_stars(&mut statement, tables);
-    let plan = binder::plan(statement, &Catalog::new(&mentioned, tables)?)?;
+    let plan = binder::plan(statement, &aliases, &Catalog::new(&mentioned, tables)?)?;
     // `None` where two places disagree. Such a parameter is bound as text, which each place reads in its own way.
     let mut types: HashMap<String, Option<DataType>> = HashMap::new();
     let mut decimals = HashMap::new();

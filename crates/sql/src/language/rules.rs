@@ -19,7 +19,7 @@ use super::build::Names;
 use super::forms::{asof, distinct_on, table_functions};
 use super::optimizer::OPTIMIZER;
 use super::{
-    aggregates, arithmetic, checks, conversion, correlation, count_distinct, folding, group_by_all, hashes,
+    aggregates, arithmetic, checks, conversion, correlation, count_distinct, folding, group_by_all, hashes, json_casts,
     lone_subquery, long_decimals, offsets, ordered_aggregates, ordering, plan_limits, query_zone, set_operations,
     timestamp_text,
 };
@@ -62,6 +62,7 @@ const RULES: &[(SqlEdition, Rule)] = &[
     (First, |plan, it| distinct_on::into_aggregates(plan, &it.names)),
     (First, |plan, it| asof::into_range_joins(plan, &it.names)),
     (Second, |plan, it| table_functions::unnest_in_place(plan, &it.names)),
+    (First, |plan, _| json_casts::read_values(plan)),
     // Names and subqueries.
     (First, |plan, _| set_operations::number(plan)),
     (First, |plan, it| correlation::below_their_nodes(plan, &it.names)),

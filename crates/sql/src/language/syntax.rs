@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenize
 use firstlight_model::SqlEdition;
 
 use super::allowed::ONLY_QUERIES;
+use super::binder::WrittenAliases;
 use super::forms::dialect::QueryDialect;
 use super::walk::walk_mut;
 use super::{
@@ -34,6 +35,8 @@ pub(crate) struct Syntax {
     pub mentioned: BTreeMap<String, Span>,
     /// The original spelling of each column alias, by its lower-case form.
     pub spellings: HashMap<String, String>,
+    /// The same for each place that has an alias, in a table's list of columns too.
+    pub aliases: WrittenAliases,
     /// The names after a dot that were not written in lower case, in lower case.
     pub folded_fields: HashSet<String>,
     /// Every word of the text, as it was written.
@@ -140,6 +143,7 @@ impl Syntax {
             mentioned: mentioned.collect(),
             statement,
             spellings: normalizer.spellings,
+            aliases: normalizer.aliases,
             folded_fields: normalizer.folded_fields,
             window_call: normalizer.window_call,
         })
@@ -153,6 +157,7 @@ struct Normalizer {
     has_zone: bool,
     places: HashMap<String, Span>,
     spellings: HashMap<String, String>,
+    aliases: WrittenAliases,
     folded_fields: HashSet<String>,
     window_call: Option<WindowCall>,
     /// How many subqueries have been given an alias, for the sake of a `USING`.
@@ -166,6 +171,8 @@ impl VisitorMut for Normalizer {
         if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
             keys.iter_mut().for_each(|key| group_by::unbracket(&mut key.expr));
         }
+        let listed = query.with.iter().flat_map(|with| &with.cte_tables).flat_map(|subquery| &subquery.alias.columns);
+        listed.for_each(|column| self.aliases.add(&column.name));
         name_columns_of(&mut query.body);
         wrap_written_decimals(&mut query.body).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
@@ -198,11 +205,18 @@ impl VisitorMut for Normalizer {
             if let SelectItem::ExprWithAlias { alias, .. } = item {
                 self.spellings.entry(alias.value.to_lowercase()).or_insert_with(|| alias.value.clone());
             }
+            self.aliases.add_those_of(item);
         }
         ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::Table { alias, .. }
+        | TableFactor::Derived { alias, .. }
+        | TableFactor::NestedJoin { alias, .. } = factor
+        {
+            alias.iter().flat_map(|alias| &alias.columns).for_each(|column| self.aliases.add(&column.name));
+        }
         match using::named_join_into_subquery(factor).and_then(|()| windows::replace(factor)) {
             // All calls become one table, so even a call that nothing reads would choose the windows.
             Ok(Some(call)) if self.window_call.as_ref().is_some_and(|earlier| *earlier != call) => {

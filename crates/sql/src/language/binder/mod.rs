@@ -2,25 +2,28 @@
 //!
 //! The walk works out the columns of each `FROM` from the catalog and the text. With those it spells out what DataFusion
 //! would not resolve, or would resolve otherwise than DuckDB: [`aliases`] in `WHERE` and in later columns, `*` over
-//! merged columns, `COLUMNS`, and sort keys that an alias hides.
+//! merged columns, `COLUMNS`, sort keys that an alias hides, and the [`spellings`] of `UNPIVOT`'s names.
 //!
 //! Invariant: the binder never decides that a name is unknown. It leaves such a name for the planner to report.
 
 mod aliases;
 mod names;
+mod spellings;
 mod stars;
 
 use std::collections::HashSet;
 
-use datafusion::common::{Column, TableReference};
+use datafusion::common::{Column, Span, Spans, TableReference};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{
-    JoinOperator, OrderBy, Query, Select, SetExpr, SetQuantifier, Statement, TableAlias, TableFactor, TableWithJoins,
+    JoinOperator, OrderBy, Query, Select, SetExpr, SetQuantifier, Spanned, Statement, TableAlias, TableFactor,
+    TableWithJoins,
 };
 
 use self::aliases::Alias;
+pub(super) use self::spellings::WrittenAliases;
 use super::catalog::Catalog;
 use super::forms::columns;
 use super::{group_by, macros, ordering, selects, shadowing, subquery_names, text_limits, using};
@@ -28,12 +31,20 @@ use crate::error::Result;
 use crate::semantics::distinct_names;
 
 /// Builds the unoptimised plan.
-pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<LogicalPlan> {
+pub(super) fn plan(mut statement: Statement, written: &WrittenAliases, catalog: &Catalog) -> Result<LogicalPlan> {
     let mut merges_columns = false;
     selects::for_each_select(&mut statement, |select, _| merges_columns |= using::merges_columns(select));
     // DataFusion cannot exclude a hidden column from a `*` over two tables that both have it.
     let splits_stars = merges_columns || !catalog.hidden_columns().is_empty();
-    let mut binder = Binder { catalog, splits_stars, subqueries: Vec::new(), scopes: Vec::new(), added_terms: 0 };
+    let mut binder = Binder {
+        catalog,
+        written,
+        tables: Vec::new(),
+        splits_stars,
+        subqueries: Vec::new(),
+        scopes: Vec::new(),
+        added_terms: 0,
+    };
     let mut named = 0;
     selects::for_each_select(&mut statement, |select, mut order| {
         shadowing::name_distinct_keys(select, order.as_deref_mut());
@@ -60,6 +71,9 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
 
 struct Binder<'a> {
     catalog: &'a Catalog,
+    written: &'a WrittenAliases,
+    /// Each mention of a table so far, and the table's name.
+    tables: Vec<(Span, String)>,
     /// Whether each `*` over a join is written out for each of its tables.
     splits_stars: bool,
     /// The `WITH` queries that are in scope, each with its columns. The innermost is last.
@@ -123,7 +137,7 @@ impl Binder<'_> {
                 {
                     columns.extend(columns.iter().all(|own| own.name != other.name).then_some(other));
                 }
-                Ok(columns.into_iter().map(|column| Column::new_unqualified(column.name)).collect())
+                Ok(columns.into_iter().map(|column| Column { relation: None, ..column }).collect())
             }
             SetExpr::Values(values) => {
                 self.names_in(values, &mut Scope::default())?;
@@ -187,7 +201,8 @@ impl Binder<'_> {
             TableFactor::Table { name, alias, .. } => {
                 let table = macros::last_part(name);
                 let subquery = self.subqueries.iter().rfind(|(own, _)| name.0.len() == 1 && *own == table);
-                (subquery.map_or_else(|| self.columns_of(&table), |(_, columns)| columns.clone()), alias)
+                let columns = subquery.map(|(_, columns)| columns.clone());
+                (columns.unwrap_or_else(|| self.columns_of(&table, spellings::place(name.span()))), alias)
             }
             TableFactor::Derived { lateral, subquery, alias, .. } => {
                 self.scopes.push(Scope::of(if *lateral { earlier } else { &[] }));
@@ -201,10 +216,12 @@ impl Binder<'_> {
         Ok(aliased(columns, alias.as_ref()))
     }
 
-    fn columns_of(&self, table: &str) -> Vec<Column> {
+    fn columns_of(&mut self, table: &str, mention: Span) -> Vec<Column> {
+        self.tables.push((mention, table.to_owned()));
         let name = TableReference::bare(table);
         let Ok(source) = self.catalog.get_table_source(name.clone()) else { return Vec::new() };
-        source.schema().fields().iter().map(|field| Column::new(Some(name.clone()), field.name())).collect()
+        let column = |own: &String| Column::new(Some(name.clone()), own).with_spans(Spans(vec![mention]));
+        source.schema().fields().iter().map(|field| column(field.name())).collect()
     }
 
     /// Whether a `SELECT` will have columns written out with their tables' names, so that each of its tables needs one.
@@ -218,7 +235,9 @@ impl Binder<'_> {
 /// A table's columns under its alias, if it has one.
 fn aliased(columns: Vec<Column>, alias: Option<&TableAlias>) -> Vec<Column> {
     let Some(alias) = alias else { return columns };
-    let given = alias.columns.iter().map(|column| column.name.value.clone());
-    let names = distinct_names(given.chain(columns.into_iter().skip(alias.columns.len()).map(|column| column.name)));
-    names.into_iter().map(|name| Column::new(Some(TableReference::bare(&*alias.name.value)), name)).collect()
+    let given = alias.columns.iter().map(|column| spellings::named_by(&column.name, &[]));
+    let columns = Vec::from_iter(given.chain(columns.into_iter().skip(alias.columns.len())));
+    let names = distinct_names(columns.iter().map(|column| column.name.clone()));
+    let relation = Some(TableReference::bare(&*alias.name.value));
+    columns.into_iter().zip(names).map(|(column, name)| Column { relation: relation.clone(), name, ..column }).collect()
 }

@@ -10,10 +10,12 @@ use datafusion::sql::sqlparser::ast::{
     AccessExpr, Expr, FunctionArg, FunctionArguments, Ident, Query, TableFactor, VisitMut, Visitor, VisitorMut,
 };
 
+use super::aliases::without_brackets;
 use super::{Binder, Scope};
 use crate::error::{Error, Result};
+use crate::language::forms::{dates, pivots};
 use crate::language::walk::{walk, walk_mut};
-use crate::language::{text_limits, using};
+use crate::language::{macros, text_limits, using};
 
 /// The most terms that substitution may add. Aliases that are built from aliases can double at every step.
 const ADDED_TERMS_MAX: usize = 5_000;
@@ -35,6 +37,30 @@ impl Binder<'_> {
         self.query(query)?;
         self.scopes[own].inner_tables = None;
         Ok(())
+    }
+
+    /// What to write for `expr`, if it is a mark that the names in scope settle.
+    fn unmarked(&self, expr: &Expr) -> Result<Option<Expr>> {
+        let Expr::Function(call) = expr else { return Ok(None) };
+        let arguments = macros::plain_arguments(call).unwrap_or_default();
+        match (&*macros::last_part(&call.name), &arguments[..]) {
+            (pivots::SPELLING, &[name]) if let Expr::Value(literal) = without_brackets(name) => {
+                let name = literal.value.clone().into_string().unwrap_or_default();
+                self.spelling_of(&Ident::with_span(literal.span, name)).map(Some)
+            }
+            (dates::BARE_UNIT, &[word, meaning]) if let Expr::Identifier(word) = without_brackets(word) => {
+                let count = |columns: &[Column]| columns.iter().filter(|column| column.name == word.value).count();
+                let namesakes =
+                    self.scopes.iter().rev().map(|it| count(&it.columns).max(count(&it.selected))).find(|&it| it > 0);
+                let is_alias = self.scopes.iter().flat_map(|scope| &scope.aliases).any(|it| it.name == word.value);
+                match namesakes {
+                    Some(2..) => Err(Error::refusal_at(word.span, dates::QUOTE_THE_UNIT)),
+                    None if !is_alias => Ok(Some(Expr::Nested(Box::new(meaning.clone())))),
+                    _ => Ok(None),
+                }
+            }
+            _ => Ok(None),
+        }
     }
 
     /// The definition of the alias that `name` means, if it means one that the planner would not find.
@@ -88,6 +114,11 @@ impl VisitorMut for Names<'_, '_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if self.depth == 0
+            && let Some(meaning) = self.binder.unmarked(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)?
+        {
+            *expr = meaning;
+        }
         let labels = match &*expr {
             Expr::CompoundFieldAccess { root, access_chain } => {
                 let members =

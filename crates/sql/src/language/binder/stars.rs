@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::Span;
 
 use super::aliases::without_brackets;
+use super::spellings::{named_by, replaced_in};
 use crate::error::{Error, Result};
 use crate::language::catalog::Catalog;
 use crate::language::forms::columns;
@@ -17,7 +18,7 @@ use crate::language::{macros, syntax, using};
 /// The columns of a `SELECT`, given those of its `FROM`. One that is selected as it is keeps its table's name.
 pub(super) fn selected_by(select: &Select, all: &[Column]) -> Vec<Column> {
     let of_item = |item: &SelectItem| match item {
-        SelectItem::ExprWithAlias { alias, .. } => vec![Column::new_unqualified(&alias.value)],
+        SelectItem::ExprWithAlias { alias, .. } => vec![named_by(alias, all)],
         SelectItem::UnnamedExpr(expr) => {
             let (table, name) = match without_brackets(expr) {
                 Expr::Identifier(name) => (None, name),
@@ -27,7 +28,13 @@ pub(super) fn selected_by(select: &Select, all: &[Column]) -> Vec<Column> {
             let own = all.iter().find(|column| column.name == name.value && is_of(column, table));
             vec![own.cloned().unwrap_or_else(|| Column::new_unqualified(&name.value))]
         }
-        _ => star_in(item, all).into_iter().flat_map(|(_, shown)| shown).cloned().collect(),
+        _ => star_in(item, all).map_or_else(Vec::new, |(star, shown)| {
+            let respelled = |column: &Column| match replaced_in(star).find(|name| name.value == column.name) {
+                Some(name) => column.clone().with_spans(named_by(name, all).spans),
+                None => column.clone(),
+            };
+            shown.into_iter().map(respelled).collect()
+        }),
     };
     select.projection.iter().flat_map(of_item).collect()
 }
@@ -36,7 +43,7 @@ pub(super) fn selected_by(select: &Select, all: &[Column]) -> Vec<Column> {
 pub(super) fn check_replacements(select: &Select, all: &[Column]) -> Result<()> {
     for (star, shown) in select.projection.iter().filter_map(|item| star_in(item, all)) {
         let mut unreplaced: HashSet<_> = shown.iter().map(|column| &column.name).collect();
-        let names = star.opt_replace.iter().flat_map(|replace| &replace.items).map(|element| &element.column_name);
+        let names = replaced_in(star);
         // Those with no place in the text were added for `USING`, and may name a column that is excluded.
         if let Some(name) = names.filter(|name| name.span != Span::empty()).find(|name| !unreplaced.remove(&name.value))
         {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListBuilder, StringArray, StringBuilder};
+use arrow::compute::{not, nullif};
 use arrow::datatypes::Int64Type;
 use datafusion::common::{Result, exec_datafusion_err};
 use firstlight_compute::budget::check_or_unwind;
@@ -73,6 +74,11 @@ pub(super) fn is_valid(texts: &[ArrayRef]) -> Result<ArrayRef> {
 pub(super) fn checked(texts: &[ArrayRef]) -> Result<ArrayRef> {
     texts[0].as_string::<i32>().iter().flatten().try_for_each(|text| parse(text).map(drop))?;
     Ok(texts[0].clone())
+}
+
+/// The texts that are JSON, and NULL for the others.
+pub(super) fn only_valid(texts: &[ArrayRef]) -> Result<ArrayRef> {
+    Ok(nullif(&texts[0], &not(is_valid(texts)?.as_boolean())?)?)
 }
 
 fn is_scalar(part: &&RawValue) -> bool {

@@ -58,6 +58,7 @@ const BUILTINS: &[Builtin] = &[
     Builtin { names: &["json_array_length"], takes: JSON, types: |it| json_types(it, Int64), compute: json::array_length },
     Builtin { names: &["json_valid"], takes: "text", types: |it| fixed(it, 1, &[Utf8], Boolean), compute: json::is_valid },
     Builtin { names: &["cast to json"], takes: "text", types: |it| fixed(it, 1, &[Utf8], Utf8), compute: json::checked },
+    Builtin { names: &["try_cast to json"], takes: "text", types: |it| fixed(it, 1, &[Utf8], Utf8), compute: json::only_valid },
 
     Builtin { names: &["regexp_extract"], takes: MATCH, types: |it| fixed(it, 2, &[Utf8, Utf8, Int64, Utf8], Utf8), compute: patterns::extract },
     Builtin { names: &["regexp_extract_all"], takes: MATCH, types: |it| fixed(it, 2, &[Utf8, Utf8, Int64, Utf8], texts()), compute: patterns::extract_all },

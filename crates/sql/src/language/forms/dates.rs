@@ -1,5 +1,9 @@
 //! Arithmetic on dates as DuckDB, Trino, Spark and MySQL spell it, in terms of intervals.
 
+use arrow::datatypes::DataType;
+use datafusion::common::{self, DFSchema, plan_err};
+use datafusion::logical_expr::ExprSchemable;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
 use datafusion::sql::sqlparser::ast::{Expr, Interval, Spanned, Value};
 
 use super::templates::expression;
@@ -9,6 +13,30 @@ use crate::language::macros;
 #[rustfmt::skip]
 const UNITS: [&str; 10] =
     ["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond", "microsecond"];
+
+/// Marks a call whose unit has no quotes, which is a unit to Spark and a column to DuckDB. It takes that word, and Spark's
+/// meaning of the call. The binder removes it if no column has the name, and [`BareUnits`] otherwise.
+pub(in crate::language) const BARE_UNIT: &str = "bare unit";
+pub(in crate::language) const QUOTE_THE_UNIT: &str = "This unit of time is also the name of a column. Put it in quotes, as in \
+    date_diff('day', a, b). To take each row's unit from the column, write a CASE with a call for each unit";
+
+/// Refuses a bare unit beside a column of text. No other column could hold units, so the word is then the unit.
+#[derive(Debug)]
+pub(in crate::language) struct BareUnits;
+
+impl ExprPlanner for BareUnits {
+    fn plan_scalar(&self, call: RawScalarExpr, schema: &DFSchema) -> common::Result<PlannerResult<RawScalarExpr>> {
+        let (BARE_UNIT, [column, meaning]) = (call.func.name(), &call.args[..]) else {
+            return Ok(PlannerResult::Original(call));
+        };
+        match column.get_type(schema)? {
+            own if own.is_string() || matches!(own, DataType::Null | DataType::Dictionary(..)) => {
+                plan_err!("{QUOTE_THE_UNIT}")
+            }
+            _ => Ok(PlannerResult::Planned(meaning.clone())),
+        }
+    }
+}
 
 /// `INTERVAL (n) DAY`, whose amount is not a literal.
 pub(super) fn computed_interval(expr: &Expr) -> Result<Option<Expr>> {
@@ -40,6 +68,9 @@ pub(super) fn call(expr: &Expr) -> Result<Option<Expr>> {
         ("date_add", [_, _]) => "($1 + $2)".to_owned(),
         ("date_sub", [_, _]) => "($1 - $2)".to_owned(),
         ("date_add" | "dateadd" | "timestampadd", [_, _, _]) => format!("($3 + {})", interval(unit()?, "$2")),
+        ("date_sub" | "datesub", [Expr::Identifier(_), _, _]) => {
+            format!("\"{BARE_UNIT}\"($1, date_sub('{}', $2, $3))", unit()?)
+        }
         ("date_sub" | "datesub" | "timestampdiff", [_, _, _]) => format!("date_sub('{}', $2, $3)", unit()?),
         ("add_months", [_, _]) => format!("($1 + {})", interval("month", "$2")),
         // Spark's and MySQL's has the later date first.

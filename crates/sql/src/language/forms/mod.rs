@@ -1,7 +1,7 @@
 //! Forms of SQL that DataFusion's parser or planner lacks, each rewritten in terms of those that it has.
 //!
 //! A form that depends on which table a name belongs to leaves a *mark* in the syntax tree: a call of a function that
-//! does nothing. One of the [rules](super::rules) then finds the mark in the plan.
+//! does nothing. The [binder](super::binder), the planner or one of the [rules](super::rules) then finds the mark.
 //!
 //! Invariant: the rules for clauses and tables run before the [allow-list](super::allowed), which therefore checks all
 //! that they have moved. No mark outlives its rule.
@@ -10,7 +10,7 @@ pub(super) mod advice;
 pub(super) mod aggregates;
 pub(super) mod asof;
 pub(super) mod columns;
-mod dates;
+pub(super) mod dates;
 pub(super) mod dialect;
 pub(super) mod distinct_on;
 mod fetch;
@@ -18,7 +18,7 @@ mod filter;
 mod from_first;
 mod grouping_sets;
 mod operators;
-mod pivots;
+pub(super) mod pivots;
 pub(super) mod table_functions;
 mod templates;
 
@@ -68,8 +68,8 @@ const RULES: &[Rule] = &[
 ];
 
 /// The functions that are marks.
-pub(super) fn marks() -> [Arc<ScalarUDF>; 2] {
-    [distinct_on::MARK, asof::MARK].map(|name| Arc::new(stand_in(name, DataType::Boolean)))
+pub(super) fn marks() -> [Arc<ScalarUDF>; 3] {
+    [distinct_on::MARK, asof::MARK, dates::BARE_UNIT].map(|name| Arc::new(stand_in(name, DataType::Boolean)))
 }
 
 /// Respells what the parser would not read.

@@ -14,10 +14,10 @@ pub(super) fn json(expr: &Expr) -> Result<Option<Expr>> {
             ("json_extract_string($1, $2)", vec![&**left, right])
         }
         Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, expr, data_type: DataType::JSON, .. } => {
-            ("CASE WHEN json_valid($1) THEN $1 END", vec![&**expr])
+            ("\"try_cast to json\"($1)", vec![&**expr])
         }
         Expr::Cast { expr, data_type: DataType::JSON, .. } => ("\"cast to json\"($1)", vec![&**expr]),
-        // A member is converted without its quotes, and JSON's null is NULL.
+        // `json_casts` would give the same value, but parse the member twice.
         Expr::Cast { kind, expr, data_type, format }
             if let Some(member) = extraction(expr)
                 && !is_text(data_type) =>

@@ -12,6 +12,9 @@ use crate::error::{Error, Result};
 use crate::language::macros;
 use crate::language::walk::visit_expressions;
 
+/// Marks a column's name, which the binder spells as the column's table or alias does.
+pub(in crate::language) const SPELLING: &str = "spelling of";
+
 pub(super) const PIVOT_USAGE: &str = "A query's columns must be known before it runs, so list the values, as in \
     FROM t PIVOT (sum(charge) FOR service IN ('ground', 'express'))";
 pub(super) const UNPIVOT_USAGE: &str = "Write FROM t UNPIVOT (value FOR name IN (a, b)), with one column of values";
@@ -81,8 +84,14 @@ pub(super) fn unpivot(factor: &TableFactor) -> Result<Option<TableFactor>> {
         }
         Ok::<_, Error>(case)
     };
-    let labels = columns.iter().zip(&sources).map(|(column, source)| column.alias.as_ref().unwrap_or(source));
-    let labels = pick(labels.map(|label| Expr::value(Value::SingleQuotedString(label.value.clone()))).collect())?;
+    let labels = columns.iter().zip(&sources).map(|(column, source)| match &column.alias {
+        Some(label) => Ok(Expr::value(Value::SingleQuotedString(label.value.clone()))),
+        None => {
+            let name = Value::SingleQuotedString(source.value.to_lowercase()).with_span(source.span);
+            expression(&format!("\"{SPELLING}\"($1)"), &[&Expr::Value(name)])
+        }
+    });
+    let labels = pick(labels.collect::<Result<_>>()?)?;
     let values = pick(columns.iter().map(|column| column.expr.clone()).collect())?;
     let numbers = Vec::from_iter((0..columns.len()).map(|place| format!("({place})"))).join(", ");
     let text = format!("SELECT 1 FROM t CROSS JOIN (VALUES {numbers}) AS \"{NUMBER}s\"(\"{NUMBER}\")");
