@@ -170,10 +170,11 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_dashboards.py::test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone`: it demanded that 13 queries be refused outside UTC. It now demands the answer in Tokyo of 11, and still the refusal of the two that go to the catalog. Second reader, by reading: reversed by decision. All 13 queries stay. Each of the 11 demands its rows, and that of `current_date` is reworded to be checkable.
 - `tests/sql/test_sql.py::REFUSALS`, `tests/sql/slt/casts.slt` and `crates/sql/src/tests/planning.rs::what_cannot_be_repeated_or_is_not_a_query_is_refused`: `string_agg`, `array_agg`, `DISTINCT ON` and a cast to `JSON` were to be refused, and now run. `test_ordered_aggregates.py` and `test_builtins.py` demand DuckDB's answers and a fixed order of ties. `first_value` is still refused, with other advice. Second reader, by reading: reversed by decision. Each refusal that went has a check of values, and a number or a list as `JSON` is still refused.
 - `tests/faults/test_membership.py::test_another_build_neither_joins_nor_resumes_a_job` demanded that a node of another build not start, and that a batch job fail under it. [Builds may now share a cluster](../282-rolling-upgrades.md). `tests/faults/test_rolling_upgrade.py` demands instead that such a node map no chunk of the other's job, nor take it over when its coordinator dies; and it still demands the same failure once the old build is gone, and that a node of another stored format is refused. Second reader, by reading and running it: reversed by decision, and as strict. The other build's counts of mapped chunks and of takeovers must both be zero, and the answer exact.
-- `tests/faults/test_returning_nodes.py::test_a_node_that_slept_through_an_upgrade_does_not_rejoin` loses its mark and is renamed, with the same steps and assertion, since two builds may share a cluster. A new expected failure keeps [its bug](jobs-old-build-wakes-and-rejoins.md) for a change of format. `tests/support/kafka.py` gives Kafka's internal topics as many replicas as there are brokers, which changes nothing with three, and no assertion.
+- `tests/faults/test_returning_nodes.py::test_a_node_that_slept_through_an_upgrade_does_not_rejoin` loses its mark and is renamed, with the same steps and assertion, since two builds may share a cluster. A new expected failure keeps [its bug](jobs-old-build-wakes-and-rejoins.md) for a change of format. `tests/support/kafka.py` gives Kafka's internal topics as many replicas as there are brokers, which changes nothing with three, and no assertion. Second reader of `test_returning_nodes.py`, by reading: stricter. The renamed test has the same body, and both cases must pass. The new one fails only by its own message, and it rewrites the stored format in place of starting a newer build, so it shows the rejoining but not that a new node is kept out. The two changes before these only wait for the freeze and narrow the expected failure.
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` loses its excuse. `tests/faults/test_long_merges.py` gains the mark `measured`, and `crates/sim/tests/stories/deaths.rs::nodes_that_come_back_relieve_a_busy_survivor_of_a_rebuild` loses its mark. No limit or workload changed. A second reader found the first and the last stricter, and the second unchanged but for the cores that it gets.
 - `crates/protocol/src/scheduling/tests.rs` demanded that 500 refreshes take 40% of a node. [Now](../220-how-long-clients-have-waited.md) it demands that they take 15%, and that an overdue one has its own floor. A second reader agreed: the shares are still exact, and 15% is the design's limit.
-- `tests/api/test_following.py::test_a_query_of_a_large_table_waits_for_a_slow_listing_of_a_small_one` replaces a test, never released, that demanded `table_changed` there. [That behaviour was taken back](../210-what-a-wide-opening-waits-for.md), and it demands the right answer.
+- `tests/api/test_following.py::test_a_query_of_a_large_table_waits_for_a_slow_listing_of_a_small_one` replaces a test, never released, that demanded `table_changed` there. [That behaviour was taken back](../210-what-a-wide-opening-waits-for.md), and it demands the right answer. Second reader, by reading: agreed. It demands a current table and the exact sum, with no second submit. The delay falls from 1.7 s to 0.3 s, which is still twice the wait that was taken back, so that code would fail it. The next test still demands `table_changed` when a listing is missed, though not beside a large table, which no longer has a path of its own.
 - `tests/faults/test_cancellation.py::INTRICATE`, for the two tests that planning stops: it was slow to plan because each use of an alias planned it again, which [the binder](../251-one-binder.md) has ended. It is now slow because the place of its error is searched for. What the tests demand is unchanged. Second reader, by reading and running it: as strict. Both tests still wait for a second of planning, and allow 2 s after it. They tell nothing if the search ever takes under 3 s.
-- `tests/api/test_following.py::test_a_lost_file_fails_by_name_only_the_queries_that_need_it`: its subquery looks for a value that only the lost file holds. It had looked for one in another file, which [now skips the lost one](../261-skipping-through-subqueries.md) and answers rightly. Awaiting a second reader.
+- `tests/api/test_following.py::test_a_lost_file_fails_by_name_only_the_queries_that_need_it`: its subquery looks for a value that only the lost file holds. It had looked for one in another file, which [now skips the lost one](../261-skipping-through-subqueries.md) and answers rightly. Second reader, by reading: as strict. The old query looked for 1, which the lost file's bounds rule out, so its answer needed no lost row. The new one looks for 10, which only that file holds, and demands the same error. Nothing here checks the old query's answer.
 - `tests/sql/test_ordered_aggregates.py::test_a_list_of_over_a_gibibyte_is_refused` was a case that demanded the message of the lists' limit, but its rows can meet the node's memory limit first, as they did in one run. It now accepts either refusal, and a unit test in `aggregate/collections.rs` demands that message for the same list. Second reader, by reading: as strict, taken together. An answer or a crash still fails, and the unit test demands the message for the same 2,880,000 values of 400 bytes. Only that this message reaches a client is no longer certain to be checked.
+- `tests/sql/test_builtins.py::test_a_rarer_value_is_duckdbs` was an expected failure, and is now three ordinary tests with more cases. Two demand DuckDB's values. For `date_diff(day, a, b)` beside a column of text, the third demands a refusal with advice, where it demanded DuckDB's value. Awaiting a second reader.
