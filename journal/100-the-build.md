@@ -30,3 +30,15 @@ had not ended after 23 minutes: two that wait 450 s for a store were handed, lat
 From a clean checkout on 32 shared cores, compiling then took 6:10 and the ordinary tests 11:06. In a separate run the fault runs took 10:16 on five workers, beside the measured tests' 6:37.
 The pipeline gives them four workers, so the whole should take about 30 minutes. It has not yet passed in one piece. Bundle the page from a real `node_modules`: through a
 symbolic link the bundle differs, and the lint fails only in a clean checkout.
+
+## Three full runs
+
+All were on 32 cores from a clean checkout, with other builds beside them, and none passed whole. So the goal of two passes within 30 minutes is not met.
+
+| Commit | Took | What failed |
+| --- | --- | --- |
+| `f14c4411` | 28:02 | [A failed query's memory](bugs/jobs-failed-query-keeps-its-memory.md), and [an estimate's rounding](bugs/estimates-one-seq-two-versions.md) |
+| `301256f0` | 35:27 | Five tests that new features had broken or outdated |
+| `3b8a8a12` | 30:37 | Two Rust tests drew the same address for their etcd, which is mended; and [one rebuild mapped too much again](bugs/unconfirmed.md), which is not |
+
+The longest path is the build (5:24), the `computing` lane (12:29) and then the `heavy` lane (12:43).

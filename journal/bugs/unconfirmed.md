@@ -67,3 +67,7 @@ That happened in both of the seventeenth audit's batch runs. The same entry list
 
 **Open:** on 400 machines under the full load, three etcd members of 2 cores each ran out of CPU, and the cluster had not recovered 7 minutes later. It was seen once, and has no test.
 Watches and lost leases now ease off, but that has not been tried at this size, and [the first cause is not proved](../213-an-etcd-that-stayed-overloaded.md).
+
+`test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping[and a survivor pauses]` failed once in a full run: 698 chunks were mapped twice, where 581 are allowed.
+The answer was right. The log shows three of its eight nodes judged starved, and one of them raced after the kill, which would explain the excess. A build ran at idle priority
+beside that run, but we have not shown it to be the cause. The test and the engine are unchanged. Both cases then passed 12 of 12 runs on two cores of their own, and had passed two earlier full runs.
