@@ -30,6 +30,10 @@ use crate::metrics::Metrics;
 /// What a reducer may write for each second of one thread's time. Writing it takes about 2% of that second.
 const BYTES_PER_THREAD_SECOND: f64 = (10 << 20) as f64;
 
+/// An object store does not grow with the cluster, and windows and cold reads wait for it. So only this many of the
+/// cluster's threads earn writes to one.
+const REMOTE_THREADS_MAX: u32 = 8;
+
 /// The fixed cost of a request to the store, as the number of bytes that would take as long.
 const REQUEST_BYTES: u64 = 256 << 10;
 
@@ -98,6 +102,11 @@ impl Checkpointer {
             }
         }
         Ok(true)
+    }
+
+    /// How many of the cluster's threads may count toward the jobs' budgets.
+    pub(super) fn earning_threads_max(&self) -> u32 {
+        if self.store.address().is_some() { REMOTE_THREADS_MAX } else { u32::MAX }
     }
 
     /// Writes the full state as the chain's first link, whatever the budget.

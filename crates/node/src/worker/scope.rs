@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use firstlight_compute::budget::Account;
-use firstlight_compute::runs::RunStore;
+use firstlight_compute::runs::{RunStore, Snapshot};
 use firstlight_compute::{HashRange, Program, Result};
 use firstlight_model::Partition;
 use tokio::sync::Semaphore;
@@ -64,6 +64,14 @@ impl JobScope {
     pub(super) fn priority_for(&self, bytes: u64) -> Priority {
         let is_quick = bytes <= QUICK_BYTES && !self.job.plan.work.is_upkeep();
         if is_quick { Priority::QuickOf(self.job.id) } else { Priority::Answer(self.job.id) }
+    }
+
+    /// The priority of a task that merges a part of `snapshot` for a reducer.
+    pub(super) fn priority_to_send(&self, snapshot: &Snapshot) -> Priority {
+        match self.priority_for(snapshot.bytes()) {
+            Priority::Answer(job) if snapshot.is_parcel() => Priority::Shuffle(job),
+            priority => priority,
+        }
     }
 
     /// The key hashes that belong to `partition`.

@@ -32,6 +32,10 @@ const PLAIN_PER_ENCODED_BYTE: u64 = 3;
 /// How many incoming groups a job may be buffering at once, for each compute thread.
 const RECEIVE_BUFFERS_PER_THREAD: usize = 4;
 
+/// A slice of no more chunks or bytes than these may be all that a refresh waits for, so it passes the larger ones.
+const SMALL_SLICE_CHUNKS: u64 = 4;
+const SMALL_SLICE_BYTES: usize = 16 << 10;
+
 /// A destination of encoded pages.
 pub(super) trait PageSink: Send {
     /// Whether an answer may be waiting for the pages. If not, they get none of the refreshes' share of the node.
@@ -102,7 +106,7 @@ impl PageTransfer {
         let scope = &self.scope;
         let merger = YieldingProgram::load(scope).await.map_err(TransferError::Local)?.into_merger(stage);
         let priority =
-            if S::DELAYS_ANSWERS { scope.priority_for(snapshot.bytes()) } else { Priority::Of(scope.job.id) };
+            if S::DELAYS_ANSWERS { scope.priority_to_send(&snapshot) } else { Priority::Of(scope.job.id) };
         let (job, group_bytes) = (scope.job.id, self.group_bytes());
         // A channel of one group is the backpressure: the next is encoded while the last is being sent, and no more.
         let (groups, mut encoded) = mpsc::channel(1);
@@ -151,7 +155,7 @@ impl PageTransfer {
     ) -> Result<Run, TransferError> {
         let scope = &self.scope;
         let merger = YieldingProgram::load(scope).await.map_err(TransferError::Local)?.into_merger(None);
-        let (priority, job, group_bytes) = (scope.priority_for(snapshot.bytes()), scope.job.id, self.group_bytes());
+        let (priority, job, group_bytes) = (scope.priority_to_send(&snapshot), scope.job.id, self.group_bytes());
         let mut writer = RunWriter::new(&scope.run_store, Purpose::Reducing);
         let (progress, mut merged) = watch::channel((0, 0));
         let merge = async move {
@@ -188,7 +192,7 @@ impl PageTransfer {
     }
 
     /// Stores all the pages of `source` as one run, which holds the chunks in `label`.
-    pub(super) async fn receive(&self, label: &Label, source: &mut impl PageSource) -> Result<Data, TransferError> {
+    pub(super) async fn receive(&self, label: &Label, is_slice: bool, source: &mut impl PageSource) -> Result<Data, TransferError> {
         let run_store = &self.scope.run_store;
         let mut writer = RunWriter::new(run_store, Purpose::Reducing);
         let mut has_ended = false;
@@ -205,9 +209,11 @@ impl PageTransfer {
                 group.extend(record);
             }
             // Storing one group is a short step, however long the run is.
+            let is_bulk = is_slice && label.len() > SMALL_SLICE_CHUNKS && bytes > SMALL_SLICE_BYTES;
+            let priority = if is_bulk { Priority::Shuffle } else { Priority::QuickOf };
             let task = async move { Ok(store_group(group, &mut writer).map(|()| writer)) };
             writer =
-                self.decoders.run(Priority::QuickOf(self.scope.job.id), task).await.map_err(TransferError::Local)??;
+                self.decoders.run(priority(self.scope.job.id), task).await.map_err(TransferError::Local)??;
         }
         // The label is attached only now, so data that was cut short can never pass for the whole.
         writer.finish().and_then(|run| data_of(run_store, label, run)).map_err(TransferError::Local)
@@ -225,7 +231,7 @@ impl PageTransfer {
         if label.is_empty() || !wanted.covers(&label) {
             return Ok(None);
         }
-        let data = self.receive(&label, source).await.map_err(TransferError::into_failure)?;
+        let data = self.receive(&label, false, source).await.map_err(TransferError::into_failure)?;
         Ok(Some(Piece { label, digest, data }))
     }
 

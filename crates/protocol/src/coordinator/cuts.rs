@@ -8,7 +8,7 @@
 //! then left out.
 //!
 //! Stages can take many seconds at each cut, however little is in it. So a job that has them pauses after every
-//! estimate, and abandons an estimate rather than keep the exact answer waiting.
+//! estimate, and abandons an estimate rather than keep the exact answer waiting, if that can come in time.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -19,6 +19,7 @@ use firstlight_model::Cut;
 
 use super::action::{CoordinatorAction, Verdict};
 use super::answer::AnswerState;
+use super::cut_size::CutSize;
 use super::map_tasks::{self, offers_of};
 use super::parcels::{Parcels, extend_cut, nodes_put_off};
 use super::ramp_up::RampUp;
@@ -63,6 +64,7 @@ pub(super) struct CutAdvancer {
     /// Whether the job is continuous, and its last answer was slow to come. The records of all that time are then waiting.
     is_lagging: bool,
     refresh: RefreshTimer,
+    size: CutSize,
     waiting: OfferWait,
     urging: Urging,
     /// The last answer's verdict, until it is recorded in the job state.
@@ -89,6 +91,7 @@ impl CutAdvancer {
             last_answered: now,
             is_lagging: false,
             refresh: RefreshTimer::new(now, spec.every),
+            size: CutSize::default(),
             waiting: OfferWait::default(),
             urging: Urging::new(now),
             unrecorded: None,
@@ -121,6 +124,7 @@ impl CutAdvancer {
         self.is_lagging = self.spec.continuous.is_some() && now - self.last_answered > self.spec.every + STARVED_AFTER;
         self.last_answered = now;
         self.urging.on_answered(now, after_recovery);
+        self.size.on_answered(commit.cut.chunk_count(), effort);
         // The first answer also waited for the constant stages, which are not run again.
         let pauses = self.spec.runs_stages_at(commit) && commit.seq > 1;
         self.refresh.on_answered(now, effort, after_recovery, pauses);
@@ -188,7 +192,8 @@ impl CutAdvancer {
         let reaches_end = offered + offered_ahead >= state.chunks_before(&self.end);
         // The pause after stages is for the sake of mapping, so it ends when mapping waits for an answer or a commit.
         let is_paused = || self.refresh.is_paused(now) && !ramp_up.is_under_way() && !mapping_lacks_room(state, peers);
-        if !reaches_end && (!is_answered || is_paused()) {
+        let may_be_last = || reaches_end && state.chunks_before(&self.end) <= self.size.allowance(&self.spec, state, peers);
+        if !is_answered && !may_be_last() || !reaches_end && is_paused() {
             return None;
         }
         if state.window_progress.is_some() {
@@ -264,7 +269,8 @@ impl CutAdvancer {
         writer: &mut StateWriter,
         peers: &mut Peers,
     ) -> bool {
-        let parcels = extend_cut(writer.edit_deferred(), which, ramp_up, peers);
+        let allowance = self.size.allowance(&self.spec, writer.state(), peers);
+        let parcels = extend_cut(writer.edit_deferred(), which, allowance, ramp_up, peers);
         if parcels.is_empty() {
             return false;
         }

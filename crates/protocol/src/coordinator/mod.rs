@@ -8,7 +8,7 @@
 //! | `writer` | the job state, and whether it is stored (rule 4) |
 //! | `announcer` | which nodes are sent each revision |
 //! | `answer` | the partial results at the current cut (rule 3) |
-//! | `cuts`, `parcels`, `refresh`, `urging`, `ramp_up` | when the cut advances, and by which parcels |
+//! | `cuts`, `cut_size`, `parcels`, `refresh`, `urging`, `ramp_up` | when the cut advances, and by which parcels |
 //! | `windows` | a continuous job's target frontier, and the publication of its windows |
 //! | `admission` | whether the job is opening, queued or finishing |
 //! | `audience` | whether any client is still watching |
@@ -24,6 +24,7 @@ mod admission;
 mod announcer;
 mod answer;
 mod audience;
+mod cut_size;
 mod cuts;
 mod failures;
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! Invariant: a parcel is committed only if every current reducer holds its slice, it is the next of its map task, and
 //! it starts exactly where the cut ends. So no chunk is committed twice, even if two map tasks have it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use firstlight_model::NodeId;
@@ -21,21 +22,37 @@ pub(super) enum Parcels {
     All,
 }
 
-/// Extends the cut by the offered parcels that continue it, and returns those.
-pub(super) fn extend_cut(state: &mut JobState, which: Parcels, ramp_up: &RampUp, peers: &Peers) -> Vec<ParcelId> {
+/// Extends the cut by the offered parcels that continue it, until it has gained its `allowance` of chunks. Returns those.
+pub(super) fn extend_cut(
+    state: &mut JobState,
+    which: Parcels,
+    allowance: u64,
+    ramp_up: &RampUp,
+    peers: &Peers,
+) -> Vec<ParcelId> {
     let limit = if which == Parcels::First { 1 } else { usize::MAX };
     let put_off = nodes_put_off(state, peers, ramp_up);
     let is_due = |task: &MapTask| ramp_up.is_due(task) && !put_off.contains(&task.node);
     let tasks = state.advancing().filter(|task| which == Parcels::All || is_due(task));
     let mut offers: BTreeMap<MapTaskId, &[Offer]> =
         tasks.map(|task| (task.id, offers_of(task, state, peers))).collect();
-    let mut parcels = Vec::new();
-    for task in &mut state.map_tasks {
-        for offer in offers.remove(&task.id).unwrap_or_default().iter().take(limit) {
+    let mut tasks = Vec::from_iter(&mut state.map_tasks);
+    if offers.values().copied().flatten().map(|offer| offer.label.len()).sum::<u64>() > allowance {
+        // Nodes that need the room go first, and then the maps that the cut has least of.
+        let has_room = |task: &MapTask| peers.report(task.node).is_none_or(|report| !report.lacks_room);
+        tasks.sort_by_cached_key(|task| (has_room(task), Reverse(task.todo.len())));
+    }
+    let (mut parcels, mut gained) = (Vec::new(), 0);
+    for task in tasks {
+        // A straggler's work is committed only whole.
+        let is_divisible = !task.is_speculated();
+        for (nth, offer) in offers.remove(&task.id).unwrap_or_default().iter().take(limit).enumerate() {
+            let is_full = gained >= allowance.max(1) && (is_divisible || nth == 0);
             // `Cut::extend` refuses a parcel whose chunks another map task has just committed.
-            if offer.index != task.committed_parcels || !state.commit.cut.extend(&offer.label) {
+            if is_full || offer.index != task.committed_parcels || !state.commit.cut.extend(&offer.label) {
                 break;
             }
+            gained += offer.label.len();
             state.commit.totals += offer.totals;
             parcels.push(ParcelId { map_task: task.id, index: offer.index });
             task.committed_parcels += 1;

@@ -2,10 +2,10 @@
 //!
 //! Times here are divided by the node's threads, so they say how long the work would take if it were alone.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::classes::Class;
+use super::tasks::{Allowed, Tasks};
 use crate::{AwaitedMapping, Time};
 
 /// Costs are compared by how often they double this. Jobs of about equal cost then go in order of arrival, which every
@@ -19,6 +19,9 @@ pub(super) const FIRST_ESTIMATE_RANKS: u32 = 2;
 const CHEAP_REFRESH_MAX: Duration = Duration::from_secs(2);
 /// and after this much it goes on only in its job's own class, unless the job is continuous.
 const REFRESH_ALLOWANCE: Duration = Duration::from_secs(4);
+
+/// A queued job whose refresh has had this much is still merging what it mapped in its turn. It goes on among the finishing jobs.
+const QUEUED_REFRESH_MAX: Duration = Duration::from_millis(500);
 
 /// How much a job's next answer may use of the node, beyond the job's own class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +41,8 @@ pub struct Demand {
     pub class: Class,
     /// The class of the job's next chunk, if that could start at once.
     pub chunk: Option<Class>,
+    /// Whether a stage waits for a thread. It is offered as a chunk.
+    pub has_stage: bool,
     /// What the job's next answer needs of its mapping. It needs all its tasks but those of [`Priority::Of`].
     ///
     /// [`Priority::Of`]: super::Priority::Of
@@ -67,6 +72,7 @@ impl Demand {
         Demand {
             class,
             chunk: None,
+            has_stage: false,
             awaited,
             urgency: Urgency::OnTime,
             waiting_since: Time::ZERO,
@@ -99,9 +105,7 @@ type Places = [Option<(Class, SortKey)>; 3];
 pub(super) struct JobEntry<E> {
     pub(super) user: usize,
     pub(super) demand: Demand,
-    pub(super) brief_tasks: VecDeque<E>,
-    pub(super) answer_tasks: VecDeque<E>,
-    pub(super) other_tasks: VecDeque<E>,
+    pub(super) tasks: Tasks<E>,
     /// How many of the job's work items have begun and not ended.
     pub(super) running_items: u32,
     /// How many of those have given up their threads to wait for a service.
@@ -123,9 +127,7 @@ impl<E> JobEntry<E> {
         JobEntry {
             user,
             demand: Demand::of_tasks(Class::Opening),
-            brief_tasks: VecDeque::new(),
-            answer_tasks: VecDeque::new(),
-            other_tasks: VecDeque::new(),
+            tasks: Tasks::new(),
             running_items: 0,
             waiting_items: 0,
             places: [None; 3],
@@ -147,6 +149,7 @@ impl<E> JobEntry<E> {
 
     pub(super) fn charge(&mut self, class: Class, time: Duration) {
         self.service += time;
+        self.tasks.charge(time);
         if class.is_for_answers() {
             self.refresh_service += time;
         } else if class == self.turn.0 {
@@ -174,12 +177,12 @@ impl<E> JobEntry<E> {
     pub(super) fn find_places(&mut self, turns: &[Duration]) -> Places {
         let Demand { class, chunk, awaited, urgency, waiting_since, .. } = self.demand;
         let (may_start, arrival) = (self.may_start_long_items(), self.arrival);
-        let has_answer_tasks = !self.brief_tasks.is_empty() || may_start && !self.answer_tasks.is_empty();
-        let has_other_tasks = may_start && !self.other_tasks.is_empty();
         let chunk = chunk.filter(|_| may_start);
 
-        let own_class = (has_answer_tasks || has_other_tasks).then_some(class).into_iter().chain(chunk).min();
+        let own_class = self.has_task().then_some(class).into_iter().chain(chunk).min();
+        let is_winding_up = !self.demand.is_unwatched && self.refresh_service > QUEUED_REFRESH_MAX;
         let own = own_class.map(|class| {
+            let class = if class == Class::Background && is_winding_up { Class::Finishing } else { class };
             if class == Class::Opening {
                 return (class, SortKey { cost: self.rank(), turn: Duration::ZERO, arrival });
             }
@@ -188,9 +191,7 @@ impl<E> JobEntry<E> {
             self.turn = (class, turn);
             (class, SortKey { cost: 0, turn, arrival })
         });
-        let is_awaited = has_answer_tasks
-            || has_other_tasks && awaited != AwaitedMapping::Nothing
-            || chunk.is_some() && awaited == AwaitedMapping::Next;
+        let is_awaited = self.tasks.has_any(self.allowed(true)) || chunk.is_some() && awaited == AwaitedMapping::Next;
         let is_continuous = class == Class::Continuous;
         let has_claim = is_awaited && (is_continuous || self.refresh_service < REFRESH_ALLOWANCE);
         // A backlog can take any time, so it gets only what other jobs' answers leave.
@@ -200,18 +201,21 @@ impl<E> JobEntry<E> {
         [own, claim(Class::Refresh, Urgency::Due), claim(Class::Overdue, Urgency::Overdue)]
     }
 
-    /// The task to run on a thread of `class`, or `None` for a chunk. Tasks go first, since they turn what has been
-    /// mapped into an answer.
-    pub(super) fn take_task(&mut self, class: Class) -> Option<E> {
-        let is_any_wanted = !class.is_for_answers() || self.demand.awaited != AwaitedMapping::Nothing;
-        let for_answer = self.brief_tasks.pop_front().or_else(|| self.answer_tasks.pop_front());
-        for_answer.or_else(|| self.other_tasks.pop_front_if(|_| is_any_wanted))
+    /// The task to run on a thread of `class`, or `None` for a chunk, or for a stage if the thread can run those.
+    pub(super) fn take_task(&mut self, class: Class, with_stages: bool) -> Option<E> {
+        let allowed = self.allowed(class.is_for_answers());
+        self.tasks.take(Allowed { stage: allowed.stage && with_stages, ..allowed })
     }
 
     /// Whether a task of the job could start.
     pub(super) fn has_task(&self) -> bool {
-        let has_long_task = !self.answer_tasks.is_empty() || !self.other_tasks.is_empty();
-        !self.brief_tasks.is_empty() || has_long_task && self.may_start_long_items()
+        self.tasks.has_any(self.allowed(false))
+    }
+
+    fn allowed(&self, is_for_answers: bool) -> Allowed {
+        let may_start = self.may_start_long_items();
+        let is_any_wanted = !is_for_answers || self.demand.awaited != AwaitedMapping::Nothing;
+        Allowed { answer: may_start, stage: may_start && self.demand.has_stage, other: may_start && is_any_wanted }
     }
 
     /// This bounds the threads and the memory that one job can take during an outage.

@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | `coordinator::admission` | a job | its [`Phase`], and its forecast of cost |
 //! | `places`, `waitlist` | the cluster | which jobs finish now, and when a submit is refused |
-//! | `classes`, `entry`, `run_queue` | a node | what the next free thread runs |
+//! | `classes`, `entry`, `tasks`, `run_queue` | a node | what the next free thread runs |
 //!
 //! Invariant: all of this affects only speed. `docs/operations.md` states the policy for operators.
 
@@ -15,6 +15,7 @@ mod classes;
 mod entry;
 mod places;
 mod run_queue;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod waitlist;
@@ -24,7 +25,8 @@ use serde::{Deserialize, Serialize};
 pub use self::classes::Class;
 pub use self::entry::{Demand, Urgency};
 pub use self::places::{Need, Ticket};
-pub use self::run_queue::{Priority, RunQueue, WorkItem};
+pub use self::run_queue::{RunQueue, WorkItem};
+pub use self::tasks::Priority;
 pub use self::waitlist::{ClusterView, Waitlist, WaitlistAction, WaitlistMessage};
 
 /// Where a job stands with the scheduler. Continuous jobs and builds of samples are always finishing.

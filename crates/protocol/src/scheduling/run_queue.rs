@@ -11,6 +11,7 @@ use firstlight_model::JobId;
 
 use super::classes::{Class, Floors};
 use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
+use super::tasks::Priority;
 
 /// The oldest opening has half of the openings' time once it is this old. By cost alone, the costliest would wait for a
 /// moment with no other opening, which on a busy node may never come.
@@ -27,29 +28,6 @@ const RELIEF_COST_MAX: Duration = Duration::from_millis(250);
 
 /// The time constant of [`RunQueue::queued_refresh_share`].
 const RECENT: Duration = Duration::from_secs(10);
-
-/// Which queue a task joins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    /// For a task of no job, that takes no longer than a chunk. It goes ahead of every job.
-    Quick,
-    /// For as brief a task that this job's next answer waits for. If it does take longer, it goes on as an `Answer`.
-    QuickOf(JobId),
-    /// For a task that this job's next answer waits for, and that may take seconds. It must yield now and then.
-    Answer(JobId),
-    /// For any other long task of this job, such as a checkpoint or the rest of a preempted chunk.
-    Of(JobId),
-}
-
-impl Priority {
-    /// The job whose task it is, if any.
-    pub fn job(self) -> Option<JobId> {
-        match self {
-            Priority::QuickOf(job) | Priority::Answer(job) | Priority::Of(job) => Some(job),
-            Priority::Quick => None,
-        }
-    }
-}
 
 /// One thing for a thread to run. `E` is a step of a task.
 #[derive(Debug)]
@@ -123,7 +101,7 @@ impl<E> RunQueue<E> {
         for (class, key) in entry.places.into_iter().flatten() {
             self.waiting[class as usize].remove(&(key, job, entry.user));
         }
-        self.quick.extend([entry.brief_tasks, entry.answer_tasks, entry.other_tasks].into_iter().flatten());
+        self.quick.extend(entry.tasks.into_all());
     }
 
     /// Whether `job` has been added, and not removed.
@@ -141,11 +119,7 @@ impl<E> RunQueue<E> {
         let Some(job) = priority.job().filter(|&job| self.is_registered(job)) else {
             return self.quick.push_back(task);
         };
-        self.update(job, |entry| match priority {
-            Priority::QuickOf(_) => entry.brief_tasks.push_back(task),
-            Priority::Answer(_) => entry.answer_tasks.push_back(task),
-            Priority::Of(_) | Priority::Quick => entry.other_tasks.push_back(task),
-        });
+        self.update(job, |entry| entry.tasks.push(priority, task));
     }
 
     /// Counts a work item of `job` that has begun to wait for a service, or has ceased to.
@@ -173,7 +147,7 @@ impl<E> RunQueue<E> {
         if !self.quick.is_empty() || !is_owed && self.next_class()? == Class::Opening {
             return self.next_item();
         }
-        let with_brief_task = |class| Some((self.jobs_in(class).find(|(_, it)| !it.brief_tasks.is_empty())?.0, class));
+        let with_brief_task = |class| Some((self.jobs_in(class).find(|(_, it)| it.tasks.has_brief())?.0, class));
         let mut owed = Class::ALL.into_iter().filter(|&it| it.is_for_answers() && self.floors.is_owed(it));
         let (job, class) = owed.find_map(with_brief_task)?;
         self.dispatch(job, class)
@@ -184,7 +158,7 @@ impl<E> RunQueue<E> {
         self.next_quick().or_else(|| {
             let with_task = |class| Some((self.jobs_in(class).find(|(_, entry)| entry.has_task())?.0, class));
             let (job, class) = Class::ALL.into_iter().filter(|it| !it.is_for_answers()).find_map(with_task)?;
-            self.dispatch(job, class)
+            self.dispatch_from(job, class, false)
         })
     }
 
@@ -300,12 +274,16 @@ impl<E> RunQueue<E> {
     }
 
     fn dispatch(&mut self, job: JobId, class: Class) -> Option<WorkItem<E>> {
+        self.dispatch_from(job, class, true)
+    }
+
+    fn dispatch_from(&mut self, job: JobId, class: Class, with_stages: bool) -> Option<WorkItem<E>> {
         if let Some(turn) = self.jobs.get(&job)?.turn_in(class) {
             self.turns[class as usize] = turn;
         }
         self.update(job, |entry| {
             entry.running_items += 1;
-            WorkItem::Job { job, class, task: entry.take_task(class) }
+            WorkItem::Job { job, class, task: entry.take_task(class, with_stages) }
         })
     }
 

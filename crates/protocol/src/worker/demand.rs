@@ -48,6 +48,7 @@ impl<D: Clone> Worker<D> {
         Demand {
             class,
             chunk: if has_stage { Some(class) } else { chunk },
+            has_stage,
             awaited: if has_stage { AwaitedMapping::Next } else { awaited },
             urgency: self.urgency(class, awaited),
             waiting_since: self.answer_wait.began,

@@ -436,9 +436,9 @@ impl<D: Clone> Worker<D> {
         let mut actions = Vec::new();
         self.answer_wait.advance(now, &self.assignment);
         self.mapper.poll(now, &self.assignment, &mut actions);
-        let mut must_report = false;
+        let (mut must_report, map_time) = (false, self.mapper.chunk_time());
         for reducer in self.reducers.values_mut() {
-            must_report |= reducer.poll(now, &self.spec, &self.assignment, &self.health, &mut actions);
+            must_report |= reducer.poll(now, &self.spec, &self.assignment, &self.health, map_time, &mut actions);
         }
         // The digests show that a chunk gave different output when it was mapped again, so no answer can be trusted.
         while let Some((&reduce_task, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {

@@ -21,6 +21,7 @@ use firstlight_model::{Label, Span};
 
 use super::checkpoints::CheckpointSchedule;
 use super::{FetchSource, Piece, WorkerAction};
+use crate::health::peers::NARROW_NODES_MAX;
 use crate::spec::REPORT_PERIOD;
 use crate::{Assignment, Base, Commit, Digest, Health, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
 
@@ -166,12 +167,14 @@ impl<D: Clone> Reducer<D> {
     }
 
     /// Moves toward the cut in `assignment`. Returns whether the coordinator should hear of it at once.
+    /// `map_time` is what this node has spent on the job's chunks.
     pub(super) fn poll(
         &mut self,
         now: Time,
         spec: &JobSpec,
         assignment: &Assignment,
         health: &Health,
+        map_time: Duration,
         actions: &mut Vec<WorkerAction<D>>,
     ) -> bool {
         let Some(commit) = assignment.commit.as_ref().filter(|commit| commit.seq > 0) else { return false };
@@ -193,13 +196,14 @@ impl<D: Clone> Reducer<D> {
         if let Some(window_close) = commit.window_close.as_ref().filter(|_| !self.awaits_checkpoint()) {
             self.reach_base(&window_close.base, commit);
         }
+        let is_wide = assignment.width as usize > NARROW_NODES_MAX && spec.continuous.is_none();
         // Checkpoints shorten the gap in estimates after a loss. A blocking job has no estimates, so it takes none.
         if !commit.complete
             && !spec.blocking
-            && self.checkpoints.is_due(now)
+            && self.checkpoints.is_due(now, is_wide.then_some(map_time))
             && let Some(state) = self.state()
         {
-            actions.push(self.checkpoints.begin(now, self.reduce_task, spec.reducers, state));
+            actions.push(self.checkpoints.begin(now, self.reduce_task, spec.reducers, map_time, state));
         }
 
         let is_most_missing = matches!(self.phase, Phase::Searching(_)) && self.missing.len() > self.label.len();

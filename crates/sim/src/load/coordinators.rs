@@ -46,9 +46,14 @@ impl RunningJob {
                 waits.exact.extend(runs_on.then_some(waited));
             }
             Question::Lookup => waits.lookups.push(waited),
-            Question::Heavy => return,
+            Question::Heavy => {}
         }
-        waits.refreshes.extend(self.answered_at.map(|at| now - at));
+        self.record_refresh(now, waits);
+    }
+
+    fn record_refresh(&self, now: Time, waits: &mut Waits) {
+        let gaps = if self.question == Question::Heavy { &mut waits.heavy_refreshes } else { &mut waits.refreshes };
+        gaps.extend(self.answered_at.map(|at| now - at));
     }
 }
 
@@ -151,8 +156,8 @@ impl Cluster {
     fn answer(&mut self, id: JobId, commit: &Commit) {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let verdict = job.question.verdict(commit.cut.chunk_count());
-        let last = job.answered_at.replace(self.now).filter(|_| job.question != Question::Heavy);
-        self.waits.refreshes.extend(last.map(|at| self.now - at));
+        job.record_refresh(self.now, &mut self.waits);
+        job.answered_at = Some(self.now);
         if let (Verdict::Usable, Question::Estimate { runs_on, .. }) = (verdict, job.question)
             && !std::mem::replace(&mut job.is_usable, true)
         {

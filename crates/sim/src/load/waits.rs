@@ -14,6 +14,8 @@ pub struct Waits {
     pub exact: Vec<Duration>,
     /// From one answer to the next, for all but the heavy jobs.
     pub refreshes: Vec<Duration>,
+    /// The same for the heavy jobs.
+    pub heavy_refreshes: Vec<Duration>,
     /// How many aggregates reached their exact answers while questions were still arriving.
     pub exact_finished: u32,
     /// How many heavy jobs ended.
@@ -29,7 +31,7 @@ impl Waits {
     }
 
     pub(super) fn sorted(mut self) -> Waits {
-        for waits in [&mut self.usable, &mut self.lookups, &mut self.exact, &mut self.refreshes] {
+        for waits in [&mut self.usable, &mut self.lookups, &mut self.exact, &mut self.refreshes, &mut self.heavy_refreshes] {
             waits.sort_unstable();
         }
         self
@@ -38,8 +40,9 @@ impl Waits {
 
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Waits { usable, lookups, exact, refreshes, exact_finished, heavy_finished, messages } = self;
-        for (name, waits) in [("usable", usable), ("lookup", lookups), ("exact", exact), ("refresh", refreshes)] {
+        let Waits { usable, lookups, exact, refreshes, heavy_refreshes, exact_finished, heavy_finished, messages } = self;
+        let names = ["usable", "lookup", "exact", "refresh", "heavy's"];
+        for (name, waits) in names.into_iter().zip([usable, lookups, exact, refreshes, heavy_refreshes]) {
             let [median, p99, longest] = [50, 99, 100].map(|it| Waits::percentile(waits, it).as_secs_f64());
             writeln!(
                 f,

@@ -1,11 +1,12 @@
 //! Drives each node's workers, and gives their work to its thread.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::{JobId, NodeId};
 use firstlight_protocol::{
-    Assignment, ChunkOutcome, ChunkTotals, Delivery, Priority, Slice, Time, Worker, WorkerAction,
+    Assignment, ChunkOutcome, ChunkTotals, Delivery, Priority, ReduceTask, Slice, Time, Worker, WorkerAction,
 };
 
 use super::cluster::Cluster;
@@ -24,6 +25,8 @@ pub(super) struct JobOnNode {
     question: Question,
     reducers: u32,
     is_loaded: bool,
+    /// The size of the cut that each reducer evaluated last.
+    merged_chunks: BTreeMap<ReduceTask, u64>,
 }
 
 impl Cluster {
@@ -38,7 +41,7 @@ impl Cluster {
         let Some(job) = self.jobs.get(&id) else { return };
         let (question, user, reducers) = (job.question, job.user.to_string(), job.spec.reducers);
         let worker = Worker::new(node, 1, job.spec.clone(), assignment);
-        self.machine(node).jobs.insert(id, JobOnNode { worker, question, reducers, is_loaded: false });
+        self.machine(node).jobs.insert(id, JobOnNode { worker, question, reducers, is_loaded: false, merged_chunks: BTreeMap::new() });
         self.machine(node).thread.queue.register(id, &user);
         self.tell_worker(node, id, |_, _| ());
         self.compute(node, Priority::Answer(id), LOAD_TIME, move |cluster| {
@@ -96,13 +99,16 @@ impl Cluster {
             }),
             WorkerAction::Deliver { slice, .. } => {
                 let (to, takes) = (slice.reduce_task.node, question.slice_time(slice.label.len(), reducers));
-                let priority = priority_of(id, question.slice_time(slice.label.len() - 1, 1));
+                let priority = shuffle_priority(id, question, &slice);
                 self.compute(node, priority, takes, move |cluster| {
-                    cluster.send(node, to, move |cluster| cluster.receive_slice(node, id, slice, takes));
+                    cluster.send(node, to, move |cluster| cluster.receive_slice(node, priority, id, slice, takes));
                 });
             }
             WorkerAction::Evaluate { reduce_task, commit, .. } => {
-                let takes = question.evaluation_time(commit.cut.chunk_count(), reducers);
+                let chunks = commit.cut.chunk_count();
+                let job = self.machine(node).jobs.get_mut(&id);
+                let merged = job.and_then(|job| job.merged_chunks.insert(reduce_task, chunks)).unwrap_or(0);
+                let takes = question.evaluation_time(chunks, chunks - merged, reducers);
                 let bytes = if question == Question::Heavy { commit.cut.chunk_count() << 21 } else { 0 };
                 self.compute(node, priority_of(id, takes), takes, move |cluster| {
                     cluster.tell_worker(node, id, |worker, _| {
@@ -124,15 +130,19 @@ impl Cluster {
         }
     }
 
-    fn receive_slice(&mut self, from: NodeId, id: JobId, slice: Slice, takes: Duration) {
+    fn receive_slice(&mut self, from: NodeId, priority: Priority, id: JobId, slice: Slice, takes: Duration) {
         let Slice { parcel, reduce_task, .. } = slice;
-        self.compute(reduce_task.node, Priority::QuickOf(id), takes, move |cluster| {
+        self.compute(reduce_task.node, priority, takes, move |cluster| {
             cluster.tell_worker(reduce_task.node, id, |worker, _| _ = worker.on_slice(slice, Ok(())));
             cluster.send(reduce_task.node, from, move |cluster| {
                 cluster.tell_worker(from, id, |it, now| it.on_delivered(now, parcel, reduce_task, Delivery::Held));
             });
         });
     }
+}
+
+fn shuffle_priority(job: JobId, question: Question, slice: &Slice) -> Priority {
+    if question == Question::Heavy && slice.label.len() > 1 { Priority::Shuffle(job) } else { Priority::QuickOf(job) }
 }
 
 fn priority_of(job: JobId, merge_time: Duration) -> Priority {

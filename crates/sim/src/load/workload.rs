@@ -85,7 +85,7 @@ impl Load {
         let has_intervals = matches!(question, Question::Estimate { .. });
         Arc::new(JobSpec {
             scan: if has_intervals { scan.starting_with_sample(&levels) } else { scan },
-            reducers: if question == Question::Heavy { (self.nodes / 2).clamp(1, 200) } else { 1 },
+            reducers: if question == Question::Heavy { (self.nodes / 5).clamp(1, 200) } else { 1 },
             stage_graph: StageGraph::default(),
             every: millis(1000),
             blocking: false,
@@ -117,9 +117,9 @@ impl Question {
         Duration::from_micros(300) + merging
     }
 
-    /// The time to evaluate one partition at a cut of so many `chunks`.
-    pub(super) fn evaluation_time(self, chunks: u64, reducers: u32) -> Duration {
-        millis(4) + self.slice_time(chunks, reducers)
+    /// The time to evaluate one partition at a cut of so many `chunks`. Most of it goes to merging the `new` ones.
+    pub(super) fn evaluation_time(self, chunks: u64, new: u64, reducers: u32) -> Duration {
+        millis(4) + self.slice_time(new + (chunks - new) / 8, reducers)
     }
 
     pub(super) fn verdict(self, chunks_read: u64) -> Verdict {

@@ -151,6 +151,7 @@ impl WorkerDriver {
     /// One reducer's fair share of the cluster's compute threads, among all the reducers of all running jobs.
     fn threads_per_reducer(&self) -> f64 {
         let threads: u32 = self.services.membership.members().iter().map(|member| member.threads).sum();
+        let threads = threads.min(self.checkpointer.earning_threads_max());
         let jobs = self.table.running_count().max(1);
         f64::from(threads) / (jobs as f64 * f64::from(self.scope.job.plan.reducers))
     }

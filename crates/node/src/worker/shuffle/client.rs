@@ -28,7 +28,7 @@ impl ShuffleClient {
 
     /// Stores the pages of a slice that a mapper is pushing on `call`.
     pub(in crate::worker) async fn receive_slice(&self, slice: &Slice, call: &mut Call) -> Result<Data, TransferError> {
-        self.transfer.receive(&slice.label, call).await
+        self.transfer.receive(&slice.label, true, call).await
     }
 
     /// Asks for a stage's output by long polling: the other node holds the call until it has the output, or times out.
@@ -41,7 +41,7 @@ impl ShuffleClient {
         let mut call = self.call(from, &PeerRequest::Pull(pull));
         let Some(label) = call.recv().await.map_err(TransferError::Remote)? else { return Ok(Pulled::NotYet) };
         let label: Label = decode(&label).map_err(TransferError::Remote)?;
-        let data = self.transfer.receive(&label, &mut call).await?;
+        let data = self.transfer.receive(&label, false, &mut call).await?;
         Ok(Pulled::Held { bytes: data.snapshot().bytes(), label, data })
     }
 

@@ -1,0 +1,106 @@
+//! One job's waiting tasks on one node, and which of them goes next.
+//!
+//! Hundreds of nodes may be sending to one reducer, which then always has a page to store. So while an answer is being
+//! computed, the shuffle gets only a share of the job's time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use firstlight_model::JobId;
+
+/// With none, the senders would take an evaluating reducer for a straggler.
+const SHUFFLE_SHARE: f64 = 0.25;
+
+/// The shuffle saves up, or owes, at most this much of its share.
+const SHUFFLE_BALANCE_MAX_S: f64 = 0.05;
+
+/// Which queue a task joins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// For a task of no job, that takes no longer than a chunk. It goes ahead of every job.
+    Quick,
+    /// For as brief a task that this job's next answer waits for. If it does take longer, it goes on as an `Answer`.
+    QuickOf(JobId),
+    /// For a task that this job's next answer waits for, and that may take seconds. It must yield now and then.
+    Answer(JobId),
+    /// For a step in sending or receiving a large parcel. It takes turns with the job's answers, since a later one needs it.
+    Shuffle(JobId),
+    /// For any other long task of this job, such as a checkpoint or the rest of a preempted chunk.
+    Of(JobId),
+}
+
+impl Priority {
+    /// The job whose task it is, if any.
+    pub fn job(self) -> Option<JobId> {
+        match self {
+            Priority::QuickOf(job) | Priority::Answer(job) | Priority::Shuffle(job) | Priority::Of(job) => Some(job),
+            Priority::Quick => None,
+        }
+    }
+}
+
+/// A queue for each [`Priority`]. `E` is a step of a task.
+pub(super) struct Tasks<E> {
+    brief: VecDeque<E>,
+    answer: VecDeque<E>,
+    shuffle: VecDeque<E>,
+    other: VecDeque<E>,
+    /// Whether the job's latest work item is a step of the shuffle.
+    is_shuffling: bool,
+    shuffle_owed_s: f64,
+}
+
+/// What may be taken besides brief tasks and the shuffle.
+#[derive(Clone, Copy)]
+pub(super) struct Allowed {
+    pub(super) answer: bool,
+    /// Whether a stage waits, to be run in place of a chunk.
+    pub(super) stage: bool,
+    pub(super) other: bool,
+}
+
+impl<E> Tasks<E> {
+    pub(super) fn new() -> Self {
+        let (brief, answer, shuffle, other) = Default::default();
+        Tasks { brief, answer, shuffle, other, is_shuffling: false, shuffle_owed_s: 0.0 }
+    }
+
+    pub(super) fn push(&mut self, priority: Priority, task: E) {
+        match priority {
+            Priority::QuickOf(_) => self.brief.push_back(task),
+            Priority::Answer(_) => self.answer.push_back(task),
+            Priority::Shuffle(_) => self.shuffle.push_back(task),
+            Priority::Of(_) | Priority::Quick => self.other.push_back(task),
+        }
+    }
+
+    pub(super) fn has_brief(&self) -> bool {
+        !self.brief.is_empty()
+    }
+
+    pub(super) fn has_any(&self, allowed: Allowed) -> bool {
+        let has_long = allowed.answer && !self.answer.is_empty() || allowed.other && !self.other.is_empty();
+        self.has_brief() || !self.shuffle.is_empty() || has_long
+    }
+
+    /// The next task, or `None` for a stage or a chunk. Tasks go before chunks, since they turn what has been mapped into an answer.
+    pub(super) fn take(&mut self, allowed: Allowed) -> Option<E> {
+        let is_answering = allowed.stage || allowed.answer && !self.answer.is_empty();
+        self.is_shuffling = !self.has_brief() && !self.shuffle.is_empty() && (!is_answering || self.shuffle_owed_s > 0.0);
+        if self.is_shuffling {
+            return self.shuffle.pop_front();
+        }
+        let for_answer = self.brief.pop_front().or_else(|| self.answer.pop_front_if(|_| allowed.answer));
+        for_answer.or_else(|| self.other.pop_front_if(|_| allowed.other))
+    }
+
+    /// On a node of several threads this is approximate: the time is taken to be the latest item's.
+    pub(super) fn charge(&mut self, time: Duration) {
+        let owed_s = self.shuffle_owed_s + time.as_secs_f64() * (SHUFFLE_SHARE - f64::from(self.is_shuffling));
+        self.shuffle_owed_s = owed_s.clamp(-SHUFFLE_BALANCE_MAX_S, SHUFFLE_BALANCE_MAX_S);
+    }
+
+    pub(super) fn into_all(self) -> impl Iterator<Item = E> {
+        [self.brief, self.answer, self.shuffle, self.other].into_iter().flatten()
+    }
+}
