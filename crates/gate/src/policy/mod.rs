@@ -27,6 +27,10 @@ const TRANSFER_RATE: f64 = (16 << 20) as f64;
 /// Bounds the memory that replies take. The last request to be admitted may pass it.
 const IN_FLIGHT_BYTES_MAX: u64 = 64 << 20;
 
+/// This many results may be in flight whatever else is. A slow service has a low limit, which a few large uploads would
+/// otherwise hold for many seconds.
+const PLACES_FOR_RESULTS: usize = 2;
+
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
@@ -72,6 +76,7 @@ pub struct Policy {
     /// The number and size of the requests in flight that count against the limit.
     admitted: usize,
     admitted_bytes: u64,
+    admitted_results: usize,
     /// When the newest attempt that has been answered was sent. It has overtaken any older one that is still in flight.
     newest_answered: Time,
     silence: Option<Silence>,
@@ -124,6 +129,7 @@ impl Policy {
             backing_off: BTreeSet::new(),
             admitted: 0,
             admitted_bytes: 0,
+            admitted_results: 0,
             newest_answered: Time::ZERO,
             silence: None,
             last_active: Time::ZERO,
@@ -196,6 +202,13 @@ impl Policy {
                 || self.admitted_bytes < IN_FLIGHT_BYTES_MAX && self.limit.admits(now, self.admitted))
         {
             self.admit_next(now);
+        }
+        while self.queue.first_priority() == Some(Priority::Result)
+            && self.admitted_results < PLACES_FOR_RESULTS
+            && self.limit.admits(now, self.admitted_results)
+            && let Some(id) = self.queue.pop_most_urgent()
+        {
+            self.admit(now, id);
         }
         std::mem::take(&mut self.decisions)
     }
@@ -317,11 +330,17 @@ impl Policy {
     }
 
     fn admit_next(&mut self, now: Time) {
-        let Some(id) = self.queue.pop() else { return };
+        if let Some(id) = self.queue.pop() {
+            self.admit(now, id);
+        }
+    }
+
+    fn admit(&mut self, now: Time, id: RequestId) {
         let request = &self.requests[&id].request;
         if request.urgency.priority != Priority::Vital {
             self.admitted += 1;
             self.admitted_bytes += request.bytes;
+            self.admitted_results += usize::from(request.urgency.priority == Priority::Result);
         }
         self.in_flight.insert(id);
         self.send(now, id);
@@ -364,6 +383,7 @@ impl Policy {
         if self.in_flight.remove(&id) && request.urgency.priority != Priority::Vital {
             self.admitted -= 1;
             self.admitted_bytes -= request.bytes;
+            self.admitted_results -= usize::from(request.urgency.priority == Priority::Result);
         }
     }
 }

@@ -37,15 +37,20 @@ impl Queue {
     pub(super) fn pop(&mut self) -> Option<RequestId> {
         let priority = self.first_priority()?;
         self.turns += u64::from(priority != Priority::Vital);
-        let id = if priority != Priority::Vital && self.turns.is_multiple_of(TURNS_PER_OLDEST) {
-            *self.by_age.first_key_value()?.0
-        } else {
-            let job = self.last_jobs.get(&priority).map_or(0, |last| last.wrapping_add(1));
-            let next_job = self.by_urgency.range((Urgency { priority, job, rank: 0 }, RequestId(0))..).next();
-            let &(urgency, id) = next_job.filter(|(it, _)| it.priority == priority).or(self.by_urgency.first())?;
-            self.last_jobs.insert(priority, urgency.job);
-            id
-        };
+        if priority == Priority::Vital || !self.turns.is_multiple_of(TURNS_PER_OLDEST) {
+            return self.pop_most_urgent();
+        }
+        let id = *self.by_age.first_key_value()?.0;
+        self.remove(id);
+        Some(id)
+    }
+
+    pub(super) fn pop_most_urgent(&mut self) -> Option<RequestId> {
+        let priority = self.first_priority()?;
+        let job = self.last_jobs.get(&priority).map_or(0, |last| last.wrapping_add(1));
+        let next_job = self.by_urgency.range((Urgency { priority, job, rank: 0 }, RequestId(0))..).next();
+        let &(urgency, id) = next_job.filter(|(it, _)| it.priority == priority).or(self.by_urgency.first())?;
+        self.last_jobs.insert(priority, urgency.job);
         self.remove(id);
         Some(id)
     }

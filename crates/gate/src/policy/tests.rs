@@ -222,3 +222,12 @@ fn vital_requests_do_not_shut_others_out_of_a_slow_service() {
     }
     assert!(answers >= 20 + 5, "{answers}");
 }
+
+#[test]
+fn results_do_not_wait_for_uploads_that_hold_all_the_room() {
+    let mut policy = Policy::new(SETTINGS);
+    (0..20).for_each(|_| _ = policy.submit(Time::ZERO, read(Priority::Background)));
+    assert_eq!(policy.poll(Time::ZERO).len(), 8);
+    let results = [(); 3].map(|()| policy.submit(ms(1), read(Priority::Result)));
+    assert_eq!(Vec::from_iter(policy.poll(ms(1)).into_iter().map(|(id, _)| id)), results[..2]);
+}

@@ -1,4 +1,5 @@
-//! Which nodes there are. A node is a member while it holds a lease in the metadata store.
+//! Which nodes there are. A node is a member while it holds a lease in the metadata store, and for [a while
+//! longer](super::lingering) if that store is overloaded.
 //!
 //! Membership decides only where work is offered, never what an answer holds. A node that loses its lease keeps its
 //! data, which is labelled and so still true, and is a member again as soon as it can reach the store.
@@ -19,12 +20,17 @@ use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Exchange;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
+use super::lingering::{Lingering, REJOIN_TIME};
 use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "nodes/";
 const SEATS_PREFIX: &str = "seats/";
 const DRAINS_PREFIX: &str = "drains/";
+
+/// How often a node looks again at the members that linger.
+const LINGER_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// A node's entry in the metadata store. Other builds of the same stored format read it, so it may only gain fields at its end.
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,10 +66,9 @@ pub(crate) struct Members {
 }
 
 impl Members {
-    /// The members in a listing, one for each name.
-    fn of(listing: &Listing, me: &Member) -> Members {
-        let listed = listing.values().filter_map(|entry| decode::<Member>(&entry.value).ok());
-        let mut members: Vec<Member> = listed.chain([me.clone()]).collect();
+    /// The members that these entries show, one for each name.
+    fn of(entries: impl Iterator<Item = Member>, me: &Member) -> Members {
+        let mut members: Vec<Member> = entries.chain([me.clone()]).collect();
         // The last entry under each name wins. A restarted node's former incarnation may still hold its lease, but is
         // known to be over; and a notice of leaving overrides the same node's ordinary entry.
         members.sort_by_key(|member| (member.id == me.id, member.id.incarnation, member.is_leaving));
@@ -153,15 +158,26 @@ impl Membership {
         let lease = retry_transient(|| meta.announce(&key, encode(me), lease_time)).await?;
         let mut listings = retry_transient(|| meta.watch(PREFIX)).await?;
 
-        let this_node = me.clone();
-        let publish = move |listing: &Listing| {
-            let members = Members::of(listing, &this_node);
+        let (this_node, store, mut lingering) = (me.clone(), meta.clone(), Lingering::new());
+        let publish = move |listing: &Listing, lingering: &mut Lingering<Member>| {
+            let listed = Vec::from_iter(listing.values().filter_map(|entry| decode::<Member>(&entry.value).ok()));
+            lingering.update(Instant::now(), listed.iter().map(|it| (it.id, it.clone())), store.last_overloaded());
+            listed.iter().filter(|member| member.is_leaving).for_each(|member| lingering.forget(member.id));
+            let members = Members::of(listed.into_iter().chain(lingering.lapsed().cloned()), &this_node);
+            store.set_node_count(members.by_name.len());
             exchange.set_peers(members.iter().map(|member| (member.id, member.exchange_address)));
             Arc::new(members)
         };
-        let (sender, members) = watch::channel(publish(&listings.borrow_and_update()));
+        let (sender, members) = watch::channel(publish(&listings.borrow_and_update(), &mut lingering));
         tokio::spawn(vital::task("the watch on the members", async move {
-            while listings.changed().await.is_ok() && sender.send(publish(&listings.borrow_and_update())).is_ok() {}
+            while !sender.is_closed() {
+                tokio::select! {
+                    Ok(()) = listings.changed() => {}
+                    () = sleep(LINGER_CHECK_PERIOD), if lingering.lapsed().next().is_some() => {}
+                    else => return,
+                }
+                sender.send_replace(publish(&listings.borrow_and_update(), &mut lingering));
+            }
         }));
         Ok((Membership { meta: meta.clone(), me: Arc::new(me.clone()), members, lease_time }, lease))
     }
@@ -192,6 +208,11 @@ impl Membership {
     /// Whether this node has given notice that it wants no work.
     pub(crate) fn is_leaving(&self) -> bool {
         self.members().iter().any(|member| member.id == self.me.id && member.is_leaving)
+    }
+
+    /// Whether the metadata store has lately been too slow for a cluster of this size.
+    pub(crate) fn is_store_overloaded(&self) -> bool {
+        self.meta.last_overloaded().is_some_and(|at| at.elapsed() < REJOIN_TIME)
     }
 
     /// This node's id.

@@ -23,6 +23,7 @@ pub(crate) mod catalog;
 pub(crate) mod clock;
 pub(crate) mod health;
 pub(crate) mod lifecycle;
+mod lingering;
 pub(crate) mod load;
 pub(crate) mod membership;
 pub(crate) mod migrations;

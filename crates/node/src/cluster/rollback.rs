@@ -26,6 +26,7 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stored::{RecordReader, encode};
 use firstlight_storage::meta::{MetaStore, Put, Version};
+use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use futures::TryFutureExt;
@@ -156,7 +157,7 @@ impl RollbackDetector {
     pub(crate) async fn send_heartbeats(self, membership: Membership) {
         loop {
             if membership.is_first_member()
-                && let Err(failure) = self.beat().await
+                && let Err(failure) = with_urgency(Priority::Vital, self.beat()).await
             {
                 tracing::debug!(%failure, "cannot record a heartbeat; will try again");
             }

@@ -66,6 +66,8 @@ pub(crate) enum PeerRequest {
     /// The reply is whether the batch at this offset reuses another body's idempotency key. It comes once the receiver
     /// has read that far in the log.
     IsConflict { stream: StreamId, partition: u32, offset: u64 },
+    /// The reply is what the receiver has lately read of this stream in the metadata store.
+    ReadStream { name: String, wants_heads: bool },
 }
 
 /// The reply which says that the receiver has all that the caller sent.

@@ -7,7 +7,7 @@
 //! Transient failures are retried without limit, because a continuous job must outlast any outage.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
 use firstlight_model::stream::{Decision, Loss, MIN_TIME, Position};
 use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
 use firstlight_protocol::{Commit, EmittedWindows, EpochStart};
+use firstlight_storage::objects::{self, with_urgency};
 use firstlight_storage::retry::retry_transient_with;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{SequencingProgress, Stream, Streams};
@@ -25,6 +26,7 @@ use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::carried_state::CarriedState;
 use super::late_records::LateRecords;
@@ -79,6 +81,7 @@ pub(super) struct WindowDriver {
     continuous: Continuous,
     /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
     followed: OnceCell<(Arc<Stream>, Watches)>,
+    following_heads: OnceLock<AbortOnDropHandle<()>>,
     late_records: LateRecords,
     carried_state: CarriedState,
     pinned_at: Mutex<Instant>,
@@ -119,6 +122,7 @@ impl WindowDriver {
             rollback_detector: runner.rollback_detector.clone(),
             job: job.clone(),
             followed: OnceCell::new(),
+            following_heads: OnceLock::new(),
             late_records: LateRecords::new(&runner.records, job),
             carried_state: CarriedState::new(&runner.records, job),
             pinned_at: Instant::now().into(),
@@ -191,12 +195,15 @@ impl WindowDriver {
         // Record where this epoch's windows begin, once, so that readers can tell which epoch published each window.
         if emitted.saved > 0 {
             let save = || window_store::save_epoch_start(store, job, EpochStart { seq: first_seq, epoch });
-            self.epoch_start_saved.get_or_try_init(|| self.retry_for_ever(save)).await?;
-            self.reserve_numbers(self.continuous.windows_before + first_seq - 1 + emitted.saved).await?;
             let last = (first_seq - 1 + emitted.saved, epoch);
-            self.retry_for_ever(|| self.carried_state.save(last, &answers.carried)).await?;
-            // A backup of the metadata store that lacks the decisions behind these windows could give them other rows.
-            self.retry_for_ever(|| self.rollback_detector.mark()).await?;
+            let records = futures::future::try_join4(
+                self.epoch_start_saved.get_or_try_init(|| self.retry_for_ever(save)),
+                self.reserve_numbers(self.continuous.windows_before + last.0),
+                self.retry_for_ever(|| self.carried_state.save(last, &answers.carried)),
+                // A backup of the metadata store that lacks the decisions behind these windows could give them other rows.
+                self.retry_for_ever(|| self.rollback_detector.mark()),
+            );
+            with_urgency(objects::Priority::Vital, records).await?;
         }
         let ends =
             Vec::from_iter(answers.closed.iter().map(|&(window, _)| self.continuous.windowing.bounds(window).end));
@@ -226,7 +233,7 @@ impl WindowDriver {
             self.retry_for_ever(|| window_store::save(store, job, (seq, epoch), &event)).await
         };
         let closed = futures::stream::iter(answers.closed.into_iter().zip(first_seq..).map(Ok));
-        closed.try_for_each_concurrent(SAVES_AT_ONCE, save).await?;
+        with_urgency(objects::Priority::Vital, closed.try_for_each_concurrent(SAVES_AT_ONCE, save)).await?;
 
         self.move_pin(&commit).await;
         let windows = answers.open.into_iter().map(|(window, finished)| self.with_bounds(window, finished).0).collect();
@@ -251,6 +258,7 @@ impl WindowDriver {
             let stream = self.streams.get(self.continuous.stream).await?;
             // What this node last saw may be a halt that has since been resumed.
             stream.heads().await?;
+            self.following_heads.get_or_init(|| stream.follow_heads());
             let watches = Vec::from_iter((0..stream.partitions()).map(|partition| stream.watch(partition)));
             Ok((stream, Mutex::new(watches)))
         };

@@ -19,7 +19,7 @@ use crate::operations::follow;
 use crate::operations::monitor::Monitor;
 use crate::operations::spreading;
 use crate::operations::submit::Submitter;
-use crate::streams::key_conflicts;
+use crate::streams::{key_conflicts, relay};
 use crate::worker::Workers;
 
 /// The parts of this node that other nodes talk to.
@@ -76,6 +76,9 @@ impl Router {
             }
             PeerRequest::IsConflict { stream, partition, offset } => {
                 self.spawn(key_conflicts::tell_conflict(self.streams.clone(), stream, partition, offset, call))
+            }
+            PeerRequest::ReadStream { name, wants_heads } => {
+                self.spawn(relay::read_for_peer(self.streams.clone(), name, wants_heads, call))
             }
             PeerRequest::ProbeStore { url, within } => self.spawn(store_watch::probe_for_peer(url, within, call)),
             PeerRequest::Time => self.spawn(clock::tell_time(call)),

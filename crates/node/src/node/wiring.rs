@@ -43,6 +43,7 @@ use crate::sinks::Sinks;
 use crate::streams::continuous::ContinuousPlanner;
 use crate::streams::freezes::Freezes;
 use crate::streams::ingest::Ingest;
+use crate::streams::relay::Relays;
 use crate::streams::sequencing::Sequencing;
 use crate::worker::{ReportOutbox, WorkerServices, Workers};
 
@@ -254,7 +255,14 @@ impl Wiring {
     }
 
     fn start_streams(&self, listings: watch::Receiver<Snapshot>, threads: usize) -> StreamsApi {
+        let relays = Relays {
+            streams: self.streams.clone(),
+            membership: self.membership.clone(),
+            health: self.health.clone(),
+            exchange: self.exchange.clone(),
+        };
         let sequencing = Arc::new(Sequencing {
+            relays: relays.clone(),
             membership: self.membership.clone(),
             records: self.records.clone(),
             catalog: self.catalog.clone(),
@@ -271,7 +279,7 @@ impl Wiring {
         let freezes = Freezes::new();
         self.lifecycle.spawn_vital("the watch for freezes", freezes.clone().watch());
         let ingest = Arc::new(Ingest {
-            streams: self.streams.clone(),
+            relays,
             membership: self.membership.clone(),
             exchange: self.exchange.clone(),
             cluster_clock: self.cluster_clock.clone(),

@@ -10,13 +10,13 @@ use std::time::{Duration, SystemTime};
 use firstlight_compute::budget::thread_time;
 use firstlight_model::Failure;
 use firstlight_model::stream::{Ingested, Micros, StreamId};
-use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::freezes::Freezes;
 use super::key_conflicts::is_conflict;
+use super::relay::Relays;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::metrics::Metrics;
@@ -30,7 +30,7 @@ const NOTICE_PERIOD: Duration = Duration::from_millis(500);
 
 /// Parses batches of records, and appends them to their streams' logs.
 pub(crate) struct Ingest {
-    pub(crate) streams: Arc<Streams>,
+    pub(crate) relays: Relays,
     pub(crate) membership: Membership,
     pub(crate) exchange: Exchange,
     pub(crate) cluster_clock: ClusterClock,
@@ -82,9 +82,10 @@ impl Ingest {
         // A separate task is not cancelled if the sender disconnects. So the reservation lasts as long as the memory is
         // in use, and a read of the metadata store that other batches are waiting for is completed.
         let appending = tokio::spawn(async move {
-            let stream =
-                self.streams.for_ingest(&name).await?.filter(|it| limits.stream.is_none_or(|id| id == it.id()));
-            let Some(stream) = stream else { return Ok(Appended::NoSuchStream) };
+            let destination =
+                self.relays.destination(&name).await?.filter(|it| limits.stream.is_none_or(|id| id == it.stream.id()));
+            let Some(destination) = destination else { return Ok(Appended::NoSuchStream) };
+            let stream = destination.stream.clone();
             let lines_max = stream.batch_records_max();
             if lines.trim_ascii_end().iter().filter(|&&byte| byte == b'\n').count() >= lines_max {
                 return Ok(Appended::TooManyLines(lines_max));
@@ -109,7 +110,7 @@ impl Ingest {
             self.release_parser(parser, took);
             let batch = batch?;
             // Refuse a batch for a halted partition, since no sequencer would ever read it.
-            if let Some(why) = stream.halted(batch.partition).await? {
+            if let Some(why) = destination.halted(batch.partition).await? {
                 return Err(Failure::Permanent(why));
             }
             let offset = stream.log(batch.partition).append(batch.message).await?;
@@ -156,10 +157,10 @@ impl Ingest {
     }
 
     async fn append_notice(&self, name: &str) -> Result<(), Failure> {
-        let Some(stream) = self.streams.for_ingest(name).await? else { return Ok(()) };
-        let notice = stream.notice(self.cluster_clock.now().await?)?;
-        if stream.halted(notice.partition).await?.is_none() {
-            stream.log(notice.partition).append(notice.message).await?;
+        let Some(destination) = self.relays.destination(name).await? else { return Ok(()) };
+        let notice = destination.stream.notice(self.cluster_clock.now().await?)?;
+        if destination.halted(notice.partition).await?.is_none() {
+            destination.stream.log(notice.partition).append(notice.message).await?;
         }
         Ok(())
     }

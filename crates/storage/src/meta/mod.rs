@@ -17,16 +17,19 @@ mod rollback;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use firstlight_model::Failure;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 pub use etcd::EtcdCredentials;
 use generations::GenerationsSeen;
@@ -75,16 +78,19 @@ pub struct MetaStore {
     backend: Arc<dyn MetaBackend>,
     rollback: Arc<Rollback>,
     generations: Arc<GenerationsSeen>,
+    /// By prefix, the watches that this handle and its clones have opened.
+    watches: Arc<Mutex<HashMap<String, watch::Sender<Snapshot>>>>,
+    node_count: Arc<AtomicUsize>,
 }
 
 impl MetaStore {
+    fn new(backend: Arc<dyn MetaBackend>, rollback: Arc<Rollback>) -> Self {
+        Self { backend, rollback, generations: Arc::default(), watches: Arc::default(), node_count: Arc::default() }
+    }
+
     /// Opens, or creates, a store in a folder that the processes of one machine share. None of them can block another.
     pub fn embedded(dir: impl AsRef<Path>) -> Result<Self, Failure> {
-        Ok(Self {
-            backend: Arc::new(embedded::EmbeddedStore::open(dir.as_ref())?),
-            rollback: Arc::default(),
-            generations: Arc::default(),
-        })
+        Ok(Self::new(Arc::new(embedded::EmbeddedStore::open(dir.as_ref())?), Arc::default()))
     }
 
     /// Uses the etcd cluster at `endpoints` (`[http[s]://]host:port`), keeping all keys below `namespace`.
@@ -92,11 +98,7 @@ impl MetaStore {
     /// No connection is made until the first operation.
     pub fn etcd(endpoints: &[String], namespace: &str, credentials: EtcdCredentials) -> Result<Self, Failure> {
         let rollback = Arc::<Rollback>::default();
-        Ok(Self {
-            backend: Arc::new(etcd::Etcd::open(endpoints, namespace, credentials, rollback.clone())?),
-            rollback,
-            generations: Arc::default(),
-        })
+        Ok(Self::new(Arc::new(etcd::Etcd::open(endpoints, namespace, credentials, rollback.clone())?), rollback))
     }
 
     /// Completes once the store is known to have been rolled back, from its own replies or by
@@ -177,22 +179,53 @@ impl MetaStore {
         tokio::time::timeout(COMPACTION_DEADLINE, self.backend.compact()).await.map_err(late)?
     }
 
-    /// Watches a small prefix until the last receiver is dropped. The receiver starts with a fresh listing.
+    /// Watches a small prefix until the last receiver is dropped. All of a process's receivers for one prefix share a
+    /// watch, which starts with a fresh listing.
     ///
     /// Snapshots lag by up to half a second and may skip states, but never go backwards. While the store is
     /// unreachable, the last one stays. If etcd's members keep failing in turn, the lag can reach 8 seconds.
     pub async fn watch(&self, prefix: &str) -> Result<watch::Receiver<Snapshot>, Failure> {
+        // A watch that has no other receiver has ended, or is about to.
+        let share = |watches: &HashMap<String, watch::Sender<Snapshot>>| {
+            let sender = watches.get(prefix)?;
+            Some(sender.subscribe()).filter(|_| sender.receiver_count() > 1)
+        };
+        if let Some(receiver) = share(&self.watches.lock()) {
+            return Ok(receiver);
+        }
         let (sender, receiver) = watch::channel(Arc::new(self.list(prefix).await?));
-        self.backend.clone().follow(prefix.to_owned(), sender)?;
+        let mut watches = self.watches.lock();
+        if let Some(receiver) = share(&watches) {
+            return Ok(receiver);
+        }
+        self.backend.clone().follow(prefix.to_owned(), sender.clone())?;
+        watches.retain(|_, sender| !sender.is_closed());
+        watches.insert(prefix.to_owned(), sender);
         Ok(receiver)
+    }
+
+    /// Whether this is etcd: a watch hears of each change at once, and each read is work for a server that all nodes share.
+    pub fn is_remote(&self) -> bool {
+        self.backend.is_remote()
+    }
+
+    /// Says how many nodes use the store. In a large cluster, leases take that into account.
+    pub fn set_node_count(&self, count: usize) {
+        self.node_count.store(count, Relaxed);
+    }
+
+    /// When the store last seemed too slow to keep the leases of all its nodes. That takes a large cluster.
+    pub fn last_overloaded(&self) -> Option<Instant> {
+        self.backend.last_slow().filter(|_| self.node_count.load(Relaxed) > lease::SMALL_CLUSTER_MAX)
     }
 
     /// Writes `key` unconditionally, under a lease that is renewed for as long as the returned guard lives.
     ///
     /// The key vanishes about `ttl` after the process dies, freezes or loses the store, and is written again as soon as
     /// the process is able to. No one else should write it. etcd rounds `ttl` up to whole seconds, and to at least two.
+    /// In a large cluster, a lease that has been lost is replaced by one up to ten times as long, for a few minutes.
     pub async fn announce(&self, key: &str, value: Bytes, ttl: Duration) -> Result<Lease, Failure> {
-        Lease::start(self.backend.clone(), key.to_owned(), value, ttl).await
+        Lease::start(self.clone(), key.to_owned(), value, ttl).await
     }
 }
 
@@ -216,6 +249,13 @@ trait MetaBackend: Send + Sync {
     }
     async fn compact(&self) -> Result<(), Failure>;
     fn fence(&self, _key: &str, _cluster_id: Bytes) {}
+    fn is_remote(&self) -> bool {
+        false
+    }
+    /// When a request last ended that the store was slow to answer, or did not.
+    fn last_slow(&self) -> Option<Instant> {
+        None
+    }
     /// Starts to publish the prefix's changes, until no one is watching.
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure>;
     /// Writes a key that vanishes unless it is renewed within `ttl`.

@@ -1,4 +1,4 @@
-//! Stores, finds and watches a partition's decisions: the sequencer's records of which offsets make each chunk.
+//! Stores and finds a partition's decisions: the sequencer's records of which offsets make each chunk.
 //!
 //! The latest decisions are in the partition's [`Head`], in the metadata store, where one conditional write both stores
 //! a decision and fences every other sequencer. A full page of decisions is copied to the shared store before the head
@@ -7,113 +7,23 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Duration, Instant};
 
-use firstlight_model::stream::{Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position, Revision, StreamId};
-use firstlight_model::{Cut, Failure, vital};
+use firstlight_model::stream::{Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position};
+use firstlight_model::{Cut, Failure};
 use futures::StreamExt;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
-use tokio::sync::watch;
 
-use super::shared_read::SharedRead;
-use super::{ChunkRows, LEASE, ReaderBackoff, Replay, Stream, decode, encode, fenced_put};
+use super::progress::LOCAL_SEQUENCER_TIMEOUT;
+use super::{ChunkRows, LEASE, Stream, decode, encode, fenced_put, heads_prefix};
 use crate::meta::Version;
-
-/// How often a node polls the head of a partition that it maps but does not sequence.
-const POLL_PERIOD: Duration = Duration::from_millis(200);
-
-/// If the local sequencer has stored nothing for this long it may have been replaced, so polling resumes.
-const LOCAL_SEQUENCER_TIMEOUT: Duration = Duration::from_millis(750);
+use crate::objects::{Priority, with_urgency};
 
 /// A search for an expired key reads at most this many pages, which cover over three hours. A much longer one could
 /// outlast every sequencer that tried it, since a standby replaces one that stores nothing for some seconds.
 const SEARCHED_PAGES_MAX: usize = 2048;
 const SEARCHED_AT_ONCE: usize = 64;
 
-/// How far a partition has been sequenced.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SequencingProgress {
-    /// The position after the last decision.
-    pub position: Position,
-    /// Why the partition has halted, if it has.
-    pub halted: Option<String>,
-    /// How many partitions the stream had at that position, or zero if the head does not say.
-    pub partitions: u32,
-    revision: Revision,
-}
-
-/// This node's cached view of a partition's head.
-pub(super) struct PartitionView {
-    progress: watch::Sender<SequencingProgress>,
-    page: Mutex<Vec<Decision>>,
-    /// When the local sequencer last stored the head.
-    stored_here: Mutex<Option<Instant>>,
-    is_polled: AtomicBool,
-    halt_check: SharedRead<()>,
-    /// The log reader for queries that map the partition on this node while another sequences it.
-    pub(super) replay: Mutex<Replay>,
-    pub(super) replay_backoff: ReaderBackoff,
-}
-
-impl Default for PartitionView {
-    fn default() -> PartitionView {
-        PartitionView {
-            progress: watch::Sender::new(SequencingProgress {
-                position: Position::start(0),
-                halted: None,
-                partitions: 0,
-                revision: 0,
-            }),
-            page: Mutex::default(),
-            stored_here: Mutex::default(),
-            is_polled: AtomicBool::new(false),
-            halt_check: SharedRead::default(),
-            replay: Mutex::default(),
-            replay_backoff: ReaderBackoff::default(),
-        }
-    }
-}
-
-impl PartitionView {
-    /// Updates the view from `head`, unless that is older than what is known. Reads can finish out of order.
-    fn learn(&self, head: &Head) {
-        self.progress.send_if_modified(|known| {
-            let is_newer = (head.revision, head.position.seq, head.halted.is_some(), head.partitions)
-                > (known.revision, known.position.seq, known.halted.is_some(), known.partitions);
-            if is_newer {
-                self.page.lock().clone_from(&head.page);
-                let Head { position, partitions, revision, .. } = *head;
-                *known = SequencingProgress { position, halted: head.halted.clone(), partitions, revision };
-            }
-            is_newer
-        });
-    }
-}
-
 impl Stream {
-    /// Watches a partition's progress. The sequencer's node is notified at once; any other polls while it has a
-    /// receiver.
-    ///
-    /// The first value may be long out of date, but no value is ever ahead of what is stored.
-    pub fn watch(self: &Arc<Self>, partition: u32) -> watch::Receiver<SequencingProgress> {
-        let view = &self.state_of(partition).view;
-        let receiver = view.progress.subscribe();
-        if !view.is_polled.swap(true, SeqCst) {
-            self.stores.runtime.spawn(vital::task("the watch on a stream", self.clone().poll(partition)));
-        }
-        receiver
-    }
-
-    /// Why a partition has halted, if it has. Callers share reads, so a halt on another node may take half a second to
-    /// show.
-    pub async fn halted(&self, partition: u32) -> Result<Option<String>, Failure> {
-        let view = &self.state_of(partition).view;
-        view.halt_check.get(LEASE, async { self.head(partition).await.map(drop) }).await?;
-        Ok(view.progress.borrow().halted.clone())
-    }
-
     /// Each partition's current position.
     pub async fn positions(&self) -> Result<Vec<Position>, Failure> {
         let position =
@@ -197,6 +107,12 @@ impl Stream {
         (0..self.partitions()).map(head).collect()
     }
 
+    /// [`Stream::heads`] without their decisions, as they were at most half a second ago. Callers share reads.
+    pub async fn recent_heads(&self) -> Result<Arc<[Option<Head>]>, Failure> {
+        let without_page = |head: Option<Head>| head.map(|head| Head { page: Vec::new(), resumption: None, ..head });
+        self.recent_heads.get(LEASE, async { Ok(self.heads().await?.into_iter().map(without_page).collect()) }).await
+    }
+
     /// One partition's head, and the version on which the next write of it must be conditional.
     pub async fn head(&self, partition: u32) -> Result<Option<(Head, Version)>, Failure> {
         let Some(stored) = self.stores.meta.get(&self.head_key(partition)).await? else { return Ok(None) };
@@ -218,13 +134,13 @@ impl Stream {
         if let Some(rows) = rows {
             self.stores.cache.keep_chunk(self.id(), partition, head.position.seq - 1, Arc::new(rows));
         }
-        let view = &self.state_of(partition).view;
-        *view.stored_here.lock() = Some(Instant::now());
-        view.learn(head);
+        self.state_of(partition).view.hear(head, LOCAL_SEQUENCER_TIMEOUT);
         // The next head will drop this page, so it must be in the shared store first.
         if head.page.len() as u64 == PAGE_DECISIONS {
             let (keys, page) = (self.page_keys(partition, head.page[0].from.seq / PAGE_DECISIONS), encode(&head.page));
-            try_join_all(keys.iter().map(|key| self.stores.store.put(key, page.clone()))).await?;
+            // Every window waits for this, and a partition has one page at a time.
+            let writes = try_join_all(keys.iter().map(|key| self.stores.store.put(key, page.clone())));
+            with_urgency(Priority::Vital, writes).await?;
         }
         Ok(version)
     }
@@ -258,43 +174,7 @@ impl Stream {
         ["", ".copy"].map(|suffix| format!("streams/{}/decisions/{partition}/{page:012}{suffix}", self.id()))
     }
 
-    /// Tells this node's watchers that the stream has ended.
-    pub(super) fn halt(&self, why: &Failure) {
-        for partition in 0..self.partitions() {
-            let end = |known: &mut SequencingProgress| {
-                (known.halted, known.revision) = (Some(why.to_string()), Revision::MAX)
-            };
-            self.state_of(partition).view.progress.send_modify(end);
-        }
-    }
-
     pub(super) fn head_key(&self, partition: u32) -> String {
         format!("{}{partition}", heads_prefix(self.id()))
     }
-
-    async fn poll(self: Arc<Self>, partition: u32) {
-        let view = &self.state_of(partition).view;
-        loop {
-            if view.stored_here.lock().is_none_or(|stored| stored.elapsed() > LOCAL_SEQUENCER_TIMEOUT) {
-                // While the store is unreachable, the last value stays.
-                let _ = self.head(partition).await;
-            }
-            tokio::time::sleep(POLL_PERIOD).await;
-            if view.progress.is_closed() {
-                view.is_polled.store(false, SeqCst);
-                // A receiver that was created just now may have seen the flag still set, and started no poller. So
-                // check again.
-                if view.progress.is_closed() || view.is_polled.swap(true, SeqCst) {
-                    // Closing a reader blocks.
-                    let replay = view.replay.try_lock().map(|mut replay| std::mem::take(&mut *replay));
-                    tokio::task::spawn_blocking(move || drop(replay));
-                    return;
-                }
-            }
-        }
-    }
-}
-
-pub(super) fn heads_prefix(id: StreamId) -> String {
-    format!("heads/{id}/")
 }

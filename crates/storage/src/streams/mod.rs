@@ -33,6 +33,7 @@ mod decisions;
 mod entry;
 mod log;
 mod pins;
+mod progress;
 mod recovery;
 mod remnant;
 mod replay;
@@ -65,11 +66,11 @@ pub use self::batch::Batch;
 use self::cache::StreamCache;
 pub use self::chunk::ChunkBuilder;
 pub use self::chunk_rows::ChunkRows;
-pub use self::decisions::SequencingProgress;
 use self::entry::StreamEntry;
 use self::log::Description;
 pub use self::log::{Log, Logs, Message, Reader, Stamp, TopicWriter};
 pub use self::pins::Start;
+pub use self::progress::SequencingProgress;
 pub use self::replay::{ReaderBackoff, Replay};
 pub use self::salvage::Salvage;
 use self::shared_read::SharedRead;
@@ -253,7 +254,7 @@ impl Streams {
                 self.logs()?.backend().remove(&entry.topic().name).await?;
             }
             store.delete_prefix(&format!("streams/{id}")).await?;
-            for prefix in [decisions::heads_prefix(id), table::manifests_prefix(id), pins::key_of(id)] {
+            for prefix in [heads_prefix(id), table::manifests_prefix(id), pins::key_of(id)] {
                 for (key, stored) in meta.list(&prefix).await? {
                     meta.delete_if(&key, stored.version).await?;
                 }
@@ -362,6 +363,10 @@ impl Streams {
 
 fn key_of(name: &str) -> String {
     format!("{STREAMS_PREFIX}{name}")
+}
+
+fn heads_prefix(id: StreamId) -> String {
+    format!("heads/{id}/")
 }
 
 /// Whether a name's value is a stream's entry, as opposed to an empty reservation.

@@ -10,14 +10,15 @@ use std::sync::{Arc, OnceLock};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use firstlight_model::Failure;
 use firstlight_model::stream::{
-    HIDDEN_COLUMN, PARTITIONS_MAX, Revision, Rules, StreamDefinition, StreamId, TIMING_COLUMN, UNKNOWN_KEYS_COLUMN,
-    may_read_unknown_keys,
+    HIDDEN_COLUMN, Head, PARTITIONS_MAX, Revision, Rules, StreamDefinition, StreamId, TIMING_COLUMN,
+    UNKNOWN_KEYS_COLUMN, may_read_unknown_keys,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::admissions::Admissions;
-use super::decisions::PartitionView;
+use super::progress::PartitionView;
+use super::shared_read::SharedRead;
 use super::{Log, Logs, Stores, StreamEntry, dropped};
 use crate::tables::{JsonColumns, parse_nested_schema};
 
@@ -33,6 +34,7 @@ pub struct Stream {
     schema: SchemaRef,
     whole_schema: SchemaRef,
     time_column: usize,
+    pub(super) recent_heads: SharedRead<Arc<[Option<Head>]>>,
     shared: Arc<Shared>,
 }
 
@@ -121,6 +123,7 @@ impl Stream {
             logged: declared_and(&[unknown_keys]),
             declared: Arc::new(declared),
             time_column,
+            recent_heads: SharedRead::default(),
             log_store: logs.clone(),
             shared,
             entry,

@@ -27,6 +27,7 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::partition::OwnedPartition;
+use super::relay::Relays;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::lifecycle::Lifecycle;
@@ -41,6 +42,7 @@ pub(crate) struct Sequencing {
     pub(crate) records: Arc<JobRecords>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
+    pub(crate) relays: Relays,
     pub(crate) cluster_clock: ClusterClock,
     pub(crate) rollback_detector: RollbackDetector,
     /// How long a partition's head may stand still before its standby takes over.

@@ -84,8 +84,11 @@ fn admit(
 }
 
 /// The heads of the stream's other partitions. One that has had no sequencer gets a head that has never caught up.
-fn other_heads(owned: &OwnedPartition) -> Result<Vec<Head>, Failure> {
-    let mut heads = if owned.stream.partitions() > 1 { owned.wait(owned.stream.heads())? } else { vec![None] };
+fn other_heads(
+    owned: &OwnedPartition,
+    read_all: impl Future<Output = Result<Vec<Option<Head>>, Failure>>,
+) -> Result<Vec<Head>, Failure> {
+    let mut heads = if owned.stream.partitions() > 1 { owned.wait(read_all)? } else { vec![None] };
     heads.remove(owned.partition as usize);
     Ok(heads.into_iter().map(|head| head.unwrap_or(Head::start(owned.node.membership.id(), 0))).collect())
 }
@@ -243,7 +246,7 @@ impl SequencerDriver<'_> {
         let sequencer = &mut self.sequencer;
         let (rows, classified, times) = builder.finish(sequencer.head().position, clock)?;
         if !is_alone && sequencer.is_beginning(&times) {
-            sequencer.check_beginning(&times, &other_heads(owned)?, clock);
+            sequencer.check_beginning(&times, &other_heads(owned, stream.heads())?, clock);
         }
         sequencer.note_unknown(&rows.unknown_keys, &rows.unknown_schemas);
         let decision = sequencer.decide(offset, classified, &times, clock);
@@ -299,8 +302,11 @@ impl SequencerDriver<'_> {
             return Ok(());
         }
         let mut probe = None;
-        if self.sequencer.is_silent(clock) {
-            probe = self.sequencer.probe(clock, &other_heads(owned)?);
+        // Without the other heads the watermark only waits, which costs less than a restart of the sequencer.
+        if self.sequencer.is_silent(clock)
+            && let Ok(others) = other_heads(owned, node.relays.heads(stream))
+        {
+            probe = self.sequencer.probe(clock, &others);
         }
         if let Some(probe) = probe.or_else(|| self.sequencer.probe_end(clock)) {
             // The request runs in the background, so that a slow broker does not delay decisions.

@@ -1,60 +1,100 @@
 //! Implements watches on etcd's stream of changes.
 //!
-//! Invariant: the listing is always exactly the prefix at some revision. A broken stream resumes from that revision, on
-//! whichever member now answers, so a failover does not make a thousand nodes each list a thousand keys.
+//! Invariant: the listing is always exactly the prefix at some revision. A broken stream resumes from that revision if it
+//! is recent, and otherwise lists again.
+//!
+//! Invariant: a slow etcd is asked for no new watches. All of a process's watches are on one member, their *home*. They
+//! leave it only if it does not answer while another answers promptly, and a broken one waits until etcd has answered.
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde_json::json;
 use tokio::io::AsyncBufReadExt;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::io::StreamReader;
 
 use super::{Etcd, wire};
 use crate::meta::{DEADLINE, Listing, MetaBackend, Snapshot, publish};
 use crate::retry::easing_off;
 
-const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// A watch that has been open this long has settled, and its next moves to another member are prompt again.
+/// A watch that has been open this long has settled, and is opened again promptly if it breaks.
 const SETTLED_AFTER: Duration = Duration::from_secs(15);
+
+/// To resume a watch, etcd reads every change since, of any key. Beyond this many, a listing costs it less.
+const RESUMED_REVISIONS_MAX: i64 = 1_000;
+
+/// The member that has this process's watches.
+pub(super) struct Home {
+    member: watch::Sender<usize>,
+    /// Held by the one watch that probes for them all.
+    probing: Mutex<()>,
+}
+
+impl Home {
+    pub(super) fn at(member: usize) -> Home {
+        Home { member: watch::Sender::new(member), probing: Mutex::new(()) }
+    }
+}
 
 pub(super) async fn follow(etcd: &Etcd, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
     tokio::select! {
         _ = keep_listing(etcd, prefix, snapshots) => {}
-        _ = keep_probing(etcd, prefix) => {}
+        _ = keep_probing(etcd) => {}
         () = snapshots.closed() => {}
     }
 }
 
-/// Sends a read whenever etcd has been quiet, because a frozen member's watch looks just like an idle one. Any hedged
-/// request detects the freeze and changes the preferred member, and the watch follows. Lease renewals are such
-/// requests, so a probe is seldom needed.
-async fn keep_probing(etcd: &Etcd, prefix: &str) -> Infallible {
+/// Moves the watches' home once it has stopped answering.
+///
+/// A frozen member's watch looks just like an idle one, but any hedged request finds it out, and prefers another. Lease
+/// renewals are such requests, so a read for that purpose is seldom needed.
+async fn keep_probing(etcd: &Etcd) -> Infallible {
+    const KEY: &str = "nothing";
+    let (members, _only_prober) = (&etcd.members, etcd.home.probing.lock().await);
+    let mut preferred = members.preferred();
     loop {
-        sleep(PROBE_PERIOD).await;
-        if etcd.members.since_last_answer() >= PROBE_PERIOD {
-            let _ = etcd.get(prefix).await;
+        let (home, period) = (*etcd.home.member.borrow(), members.latency().probe_period());
+        _ = timeout(period, preferred.wait_for(|&member| member != home)).await;
+        if members.since_last_answer() >= period {
+            _ = etcd.get(KEY).await;
+        }
+        let other = *preferred.borrow();
+        if other != home {
+            if members.latency().was_last_prompt() && !members.probe(home, &json!({"key": etcd.stored_key(KEY)})).await
+            {
+                etcd.home.member.send_replace(other);
+            }
+            sleep(members.latency().probe_timeout()).await;
         }
     }
 }
 
-/// Lists the prefix and applies changes to it, starting over whenever the needed history has been compacted.
+/// Lists the prefix and applies changes to it, for ever.
 async fn keep_listing(etcd: &Etcd, prefix: &str, snapshots: &watch::Sender<Snapshot>) -> Infallible {
+    let mut watcher = Watcher { etcd, prefix, snapshots, listing: Listing::new(), revision: None };
+    let (mut home, mut pauses) = (etcd.home.member.subscribe(), easing_off());
     loop {
-        match etcd.list_with_revision(prefix).await {
-            Ok((listing, revision)) => {
-                publish(snapshots, listing.clone());
-                Watcher { etcd, prefix, snapshots, listing, revision }.run_until_compacted().await;
-            }
-            Err(error) => tracing::debug!(prefix, %error, "a watch keeps its last snapshot"),
+        let (member, opened_at) = (*home.borrow_and_update(), Instant::now());
+        let Err(error) = tokio::select! {
+            outcome = watcher.follow_member(member) => outcome,
+            _ = home.changed() => continue,
+        };
+        tracing::debug!(prefix, %error, "a watch keeps its last snapshot, and will reconnect");
+        if opened_at.elapsed() >= SETTLED_AFTER {
+            pauses = easing_off();
         }
-        sleep(RETRY_PAUSE).await;
+        let pause = sleep(RETRY_PAUSE + pauses.next().unwrap_or_default());
+        tokio::select! {
+            _ = futures::future::join(pause, etcd.members.next_answer()) => {}
+            _ = home.changed() => {}
+        }
     }
 }
 
@@ -63,43 +103,25 @@ struct Watcher<'a> {
     prefix: &'a str,
     snapshots: &'a watch::Sender<Snapshot>,
     listing: Listing,
-    revision: i64,
+    /// The revision at which `listing` was true, unless there is none to resume from.
+    revision: Option<i64>,
 }
 
 impl Watcher<'_> {
-    /// Applies changes, failing over between members, until etcd has compacted those since our revision.
-    ///
-    /// When every member is slow, the preferred one changes with almost every request. Each move costs etcd a connection
-    /// and a search of its history, so a watch that keeps moving stays longer each time, and reads on meanwhile.
-    async fn run_until_compacted(mut self) {
-        let mut preferred = self.etcd.members.preferred();
-        let (mut stays, mut stay_until) = (easing_off(), Instant::now());
-        loop {
-            let (member, opened_at) = (*preferred.borrow_and_update(), Instant::now());
-            let must_move = async {
-                sleep_until(stay_until).await;
-                _ = preferred.wait_for(|&other| other != member).await;
-            };
-            let outcome = tokio::select! {
-                outcome = self.apply_changes_from(member) => outcome,
-                () = must_move => {
-                    if opened_at.elapsed() >= SETTLED_AFTER {
-                        stays = easing_off();
-                    }
-                    stay_until = Instant::now() + stays.next().unwrap_or_default();
-                    continue;
-                }
-            };
-            let Err(error) = outcome else { return };
-            tracing::debug!(prefix = self.prefix, %error, "a watch is reconnecting");
-            sleep(RETRY_PAUSE).await;
-        }
-    }
-
-    /// Streams changes from one member. Returns `Ok` if etcd cancels the watch, as it does after a compaction.
-    async fn apply_changes_from(&mut self, member: usize) -> io::Result<()> {
+    /// Streams changes from one member, until that fails.
+    async fn follow_member(&mut self, member: usize) -> io::Result<Infallible> {
+        let oldest = self.etcd.newest.load(Relaxed) - RESUMED_REVISIONS_MAX;
+        let revision = match self.revision.filter(|&revision| revision >= oldest) {
+            Some(revision) => revision,
+            None => {
+                let (listing, revision) = self.etcd.list_with_revision(self.prefix).await.map_err(io::Error::other)?;
+                publish(self.snapshots, listing.clone());
+                self.listing = listing;
+                *self.revision.insert(revision)
+            }
+        };
         let mut watch = self.etcd.range_below(self.prefix);
-        watch["start_revision"] = (self.revision + 1).to_string().into();
+        watch["start_revision"] = (revision + 1).to_string().into();
         let request = json!({"create_request": watch});
         let response = timeout(DEADLINE, self.etcd.members.post(member, wire::WATCH, &request)).await?;
         let body = response.map_err(io::Error::other)?.bytes_stream().map_err(io::Error::other);
@@ -107,7 +129,8 @@ impl Watcher<'_> {
         while let Some(line) = lines.next_line().await? {
             let changes = serde_json::from_str::<wire::Streamed<wire::Changes>>(&line)?.result;
             if changes.canceled {
-                return Ok(());
+                self.revision = None;
+                return Err(io::Error::other("etcd has cancelled the watch, as it does after a compaction"));
             }
             changes.events.into_iter().for_each(|event| self.apply(event));
             publish(self.snapshots, self.listing.clone());
@@ -116,7 +139,7 @@ impl Watcher<'_> {
     }
 
     fn apply(&mut self, event: wire::WatchEvent) {
-        self.revision = event.kv.mod_revision;
+        self.revision = Some(event.kv.mod_revision);
         let (key, entry) = self.etcd.entry_of(event.kv);
         match event.kind {
             wire::EventKind::Put => self.listing.insert(key, entry),

@@ -5,7 +5,7 @@
 //!
 //! Every request passes a [gate](firstlight_gate), which makes reads wait while etcd is slow, and whose budget pays for
 //! the copies. Commits and leases never wait. The hedging itself is done here, because a write's caller must learn
-//! whether a copy may have taken effect unseen.
+//! whether a copy may have taken effect unseen. Its waits grow with etcd's [`Latency`].
 
 use std::time::Duration;
 
@@ -19,18 +19,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use url::Url;
 
+use super::latency::Latency;
 use super::login::{EtcdCredentials, Login};
 use super::wire;
 use crate::meta::DEADLINE;
-
-/// How long a request waits before it also goes to the next member.
-const HEDGE_AFTER: Duration = Duration::from_millis(250);
-
-/// The pause after an error, so that a leader election is not met with a storm of retries.
-const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// A little less than the caller's deadline, so that the error can say what etcd last answered.
 const GIVE_UP_AFTER: Duration = DEADLINE.saturating_sub(Duration::from_millis(50));
@@ -42,7 +37,7 @@ const GATE: Settings = Settings {
     servers: 1,
     target_delay: Duration::from_millis(500),
     initial_limit: 32.0,
-    spare_repeats_per_second: 5.0,
+    spare_repeats_per_second: 0.25,
     patience: DEADLINE.saturating_mul(2),
 };
 
@@ -54,7 +49,8 @@ pub(super) struct EtcdMembers {
     /// Each member's token from our last login. Each has its own lock, so that a frozen member blocks no other.
     sessions: Vec<tokio::sync::Mutex<Option<String>>>,
     preferred: watch::Sender<usize>,
-    answered_at: Mutex<Instant>,
+    answered_at: watch::Sender<Instant>,
+    latency: Mutex<Latency>,
 }
 
 /// The reply that ended a hedged request.
@@ -110,17 +106,37 @@ impl EtcdMembers {
             sessions,
             urls,
             preferred,
-            answered_at: Mutex::new(Instant::now()),
+            answered_at: watch::Sender::new(Instant::now()),
+            latency: Mutex::new(Latency::new(Instant::now())),
         })
     }
 
-    /// Watches which member replied last.
+    /// Watches which member is asked first.
     pub(super) fn preferred(&self) -> watch::Receiver<usize> {
         self.preferred.subscribe()
     }
 
     pub(super) fn since_last_answer(&self) -> Duration {
-        self.answered_at.lock().elapsed()
+        self.answered_at.borrow().elapsed()
+    }
+
+    /// Completes when some hedged request is next answered.
+    pub(super) async fn next_answer(&self) {
+        _ = self.answered_at.subscribe().changed().await;
+    }
+
+    pub(super) fn latency(&self) -> Latency {
+        *self.latency.lock()
+    }
+
+    /// Whether `member` answers a read in time. If so, it is preferred from now on.
+    pub(super) async fn probe(&self, member: usize, read: &Value) -> bool {
+        let reply = timeout(self.latency().probe_timeout(), self.ask::<wire::Range>(member, wire::RANGE, read)).await;
+        reply.is_ok_and(|reply| reply.inspect(|_| self.prefer(member)).is_ok())
+    }
+
+    fn prefer(&self, member: usize) {
+        self.preferred.send_if_modified(|preferred| std::mem::replace(preferred, member) != member);
     }
 
     /// Sends a request to the preferred member, exactly once.
@@ -180,7 +196,8 @@ impl EtcdMembers {
         request: &Value,
         conclusive: fn(&T) -> bool,
     ) -> Result<HedgedReply<T>, RequestError> {
-        let mut turn = *self.preferred.borrow();
+        let first = *self.preferred.borrow();
+        let (latency, count, mut turn, mut errors) = (self.latency(), self.urls.len(), first, 0);
         let mut copies = FuturesUnordered::new();
         // The members that have a copy, and whether the last copy to end had reached its member.
         let mut asked = Vec::new();
@@ -204,19 +221,18 @@ impl EtcdMembers {
                     // a token.
                     !asked.contains(&preferred) || method == wire::LEASE_KEEP_ALIVE
                 };
-                let count = self.urls.len();
                 let in_turn = (turn..turn + count).map(|it| it % count).find(|member| !asked.contains(member));
-                let mut pause = RETRY_AFTER;
+                let mut pause = latency.retry_pause(0);
                 // Once every member has a copy, the budget pays for another, in case it is the connection that is stuck.
                 if is_free && in_turn.is_some() || self.gate.may_repeat() {
                     let member = in_turn.unwrap_or(turn % count);
-                    copies.push(async move { (member, self.ask(member, method, request).await) });
+                    copies.push(async move { (member, Instant::now(), self.ask(member, method, request).await) });
                     asked.push(member);
-                    (turn, pause) = (member + 1, HEDGE_AFTER);
+                    (turn, pause) = (member + 1, latency.hedge_delay());
                 }
                 next_copy_at = give_up_at.min(Instant::now() + pause);
             }
-            let (member, outcome) = tokio::select! {
+            let (member, sent_at, outcome) = tokio::select! {
                 biased;
                 Some(finished) = copies.next() => finished,
                 () = tokio::time::sleep_until(next_copy_at) => continue,
@@ -224,8 +240,9 @@ impl EtcdMembers {
             asked.retain(|&other| other != member);
             match outcome {
                 Ok(reply) => {
-                    *self.answered_at.lock() = Instant::now();
-                    self.preferred.send_if_modified(|preferred| std::mem::replace(preferred, member) != member);
+                    self.latency.lock().note(Instant::now(), sent_at.elapsed());
+                    self.prefer(member);
+                    self.answered_at.send_replace(Instant::now());
                     if conclusive(&reply) {
                         return Ok(HedgedReply { reply, in_doubt: false });
                     }
@@ -236,8 +253,16 @@ impl EtcdMembers {
                     has_burdened_etcd = matches!(error, RequestError::Unknown(_));
                     in_doubt |= has_burdened_etcd;
                     last_error = error;
-                    next_copy_at = next_copy_at.min(Instant::now() + RETRY_AFTER);
+                    next_copy_at = next_copy_at.min(Instant::now() + latency.retry_pause(errors));
+                    errors += 1;
                 }
+            }
+        }
+        if answer.is_none() {
+            self.latency.lock().note(Instant::now(), DEADLINE);
+            // Slow hedges do not reach every member, so the next request goes on where this one ended.
+            if *self.preferred.borrow() == first {
+                self.prefer(turn % count);
             }
         }
         answer.map(|reply| HedgedReply { reply, in_doubt: in_doubt || !copies.is_empty() }).ok_or(last_error)
@@ -279,8 +304,10 @@ impl EtcdMembers {
     ) -> Result<Response, RequestError> {
         let post = self.client.post(format!("{}v3/{method}", self.urls[member])).json(request);
         let post = token.iter().fold(post, |post, token| post.header(AUTHORIZATION, *token));
-        // This header asks a member that has no leader to fail at once, and to end its watches, instead of waiting.
-        let response = post.header("Grpc-Metadata-hasleader", "true").send().await?;
+        // This header asks a member that has no leader to fail at once. A watch does without it, or a long election would
+        // end every watch of every node.
+        let post = if method == wire::WATCH { post } else { post.header("Grpc-Metadata-hasleader", "true") };
+        let response = post.send().await?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);

@@ -11,6 +11,7 @@
 
 mod fence;
 mod follow;
+mod latency;
 mod login;
 mod members;
 mod wire;
@@ -26,6 +27,7 @@ use firstlight_model::{Failure, vital};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use url::Url;
 
 use super::{Entry, LeaseId, Listing, MetaBackend, Put, Rollback, Snapshot, Version};
@@ -38,6 +40,7 @@ const PAGE_KEYS: usize = 2_048;
 
 pub(super) struct Etcd {
     members: EtcdMembers,
+    home: follow::Home,
     /// The endpoints, for error messages.
     place: String,
     /// The prefix of every key. It ends in a slash.
@@ -63,8 +66,10 @@ impl Etcd {
         let urls = endpoints.iter().map(|text| parse_endpoint(text)).collect::<Result<_, _>>()?;
         let members =
             EtcdMembers::new(urls, credentials).map_err(|why| Failure::Permanent(format!("cannot use etcd: {why}")))?;
+        let home = follow::Home::at(*members.preferred().borrow());
         Ok(Self {
             members,
+            home,
             compactable: AtomicI64::new(0),
             newest: AtomicI64::new(0),
             rollback,
@@ -255,29 +260,45 @@ impl MetaBackend for Etcd {
         self.fence.get_or_init(|| Fence { stored_key: self.stored_key(key), cluster_id });
     }
 
+    fn is_remote(&self) -> bool {
+        true
+    }
+
+    fn last_slow(&self) -> Option<Instant> {
+        self.members.latency().slow_at
+    }
+
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {
         tokio::spawn(vital::task("a watch on etcd", async move { follow::follow(&self, &prefix, &snapshots).await }));
         Ok(())
     }
 
-    /// Hedging is harmless here: a spare lease holds no key, and a late put fails once its lease has expired.
+    /// Hedging is harmless here: a spare lease holds no key, and the put fails if the key has been written since the
+    /// grant. So a second copy is no news to the watchers, and a late one cannot take the key from a later lease.
     async fn lease(&self, key: &str, value: Bytes, ttl: Duration) -> Result<LeaseId, Failure> {
         let grant = json!({"TTL": ttl.as_secs_f64().ceil() as i64});
-        let lease: wire::LeaseReply =
+        let lease: wire::Grant =
             self.members.any(Priority::Vital, wire::LEASE_GRANT, &grant).await.map_err(self.failed("announce", key))?;
         let put = json!({"key": self.stored_key(key), "value": wire::encode(&value), "lease": lease.id.to_string()});
-        let request = self.transaction(Vec::new(), json!({"request_put": put}));
+        let after_grant = (lease.header.revision + 1).to_string();
+        let is_unchanged =
+            json!({"key": self.stored_key(key), "target": "MOD", "result": "LESS", "mod_revision": after_grant});
+        let request = self.transaction(vec![is_unchanged], json!({"request_put": put}));
         let txn = self.members.any(Priority::Vital, wire::TXN, &request).await.map_err(self.failed("announce", key))?;
         self.check_fence(&txn, key)?;
+        if !txn.succeeded {
+            let stored = self.read(Priority::Vital, &json!({"key": self.stored_key(key)})).await;
+            if !stored.map_err(self.failed("announce", key))?.kvs.iter().any(|stored| stored.lease == lease.id) {
+                return Err(Failure::Transient(format!("cannot announce {key:?}: an earlier try has just landed")));
+            }
+        }
         Ok(LeaseId(lease.id as u64))
     }
 
     async fn renew(&self, key: &str, lease: LeaseId) -> Result<bool, Failure> {
         let request = json!({"ID": lease.0.to_string()});
-        let renewal = self
-            .members
-            .any::<wire::Streamed<wire::LeaseReply>>(Priority::Vital, wire::LEASE_KEEP_ALIVE, &request)
-            .await;
+        let renewal =
+            self.members.any::<wire::Streamed<wire::Renewal>>(Priority::Vital, wire::LEASE_KEEP_ALIVE, &request).await;
         Ok(renewal.map_err(self.failed("renew", key))?.result.ttl_seconds > 0)
     }
 

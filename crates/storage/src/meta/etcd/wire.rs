@@ -28,6 +28,8 @@ pub(super) struct KeyValue {
     pub mod_revision: i64,
     #[serde(default, deserialize_with = "bytes")]
     pub value: Vec<u8>,
+    #[serde(default, deserialize_with = "number")]
+    pub lease: i64,
 }
 
 #[derive(Deserialize)]
@@ -64,9 +66,14 @@ pub(super) struct TxnRange {
 }
 
 #[derive(Deserialize)]
-pub(super) struct LeaseReply {
+pub(super) struct Grant {
+    pub header: Header,
     #[serde(rename = "ID", deserialize_with = "number")]
     pub id: i64,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Renewal {
     /// Zero or negative if the lease has expired.
     #[serde(rename = "TTL", default, deserialize_with = "number")]
     pub ttl_seconds: i64,

@@ -96,3 +96,58 @@ async fn namespaces_are_apart_and_oversized_values_are_refused_for_good() {
     assert_eq!(other.list("").await.unwrap(), Listing::new());
     assert!(matches!(other.put_if("k", None, vec![0; 1_700_000].into()).await, Err(Failure::Permanent(_))));
 }
+
+/// The sum, over all members, of etcd's count of the requests for a gRPC `method`.
+async fn started(cluster: &EtcdCluster, method: &str) -> u64 {
+    let (client, mut count) = (reqwest::Client::builder().no_proxy().build().unwrap(), 0);
+    for endpoint in &cluster.endpoints {
+        let metrics = client.get(format!("{endpoint}/metrics")).send().await.unwrap().text().await.unwrap();
+        let line =
+            metrics.lines().find(|it| it.starts_with(&format!("grpc_server_started_total{{grpc_method={method:?}")));
+        count += line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap());
+    }
+    count
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_etcd_that_stalls_gets_no_new_watch_and_readers_of_a_prefix_share_one() {
+    let cluster = EtcdCluster::start(1).await;
+    let store = cluster.store();
+    let mut watches = [store.watch("w/").await.unwrap(), store.watch("w/").await.unwrap()];
+    overwrite(&store, "w/k", "before").await;
+    until_seen(&mut watches[1], |seen| !seen.is_empty()).await;
+    assert!(watches[0].same_channel(&watches[1]));
+    let opened = started(&cluster, "Watch").await;
+
+    cluster.signal(0, "STOP");
+    while store.get("w/k").await.is_ok() {}
+    cluster.signal(0, "CONT");
+    overwrite(&store, "w/k", "after").await;
+    until_seen(&mut watches[0], |seen| seen["w/k"].value == "after").await;
+    assert_eq!(started(&cluster, "Watch").await, opened);
+
+    drop(watches);
+    let mut reopened = until_ok(|| store.watch("w/")).await;
+    overwrite(&store, "w/k", "last").await;
+    until_seen(&mut reopened, |seen| seen["w/k"].value == "last").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn only_in_a_large_cluster_is_a_lost_lease_replaced_by_a_longer_one() {
+    let cluster = EtcdCluster::start(1).await;
+    for (nodes, seconds) in [(50, "3"), (400, "24")] {
+        let store = cluster.store();
+        store.set_node_count(nodes);
+        let guard = until_ok(|| store.announce("nodes/1", Bytes::new(), DEFAULT_TTL)).await;
+        let mut watch = until_ok(|| store.watch("nodes/")).await;
+        let lease = async || {
+            let everything = serde_json::json!({"key": "AA==", "range_end": "AA=="});
+            serde_json::json!({"ID": cluster.post(0, "kv/range", everything).await["kvs"][0]["lease"]})
+        };
+        let first = watch.borrow()["nodes/1"].version;
+        cluster.post(0, "lease/revoke", lease().await).await;
+        until_seen(&mut watch, |seen| seen.get("nodes/1").is_some_and(|entry| entry.version != first)).await;
+        assert_eq!(cluster.post(0, "lease/timetolive", lease().await).await["grantedTTL"], seconds);
+        guard.withdraw().await;
+    }
+}

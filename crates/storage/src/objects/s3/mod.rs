@@ -155,7 +155,8 @@ impl GatedClient {
         let by_size = if sent_bytes >= BULK_BYTES { Priority::Bulk } else { Priority::Result };
         let urgency = urgency().unwrap_or(by_size.into());
         let repeat = match *request.method() {
-            _ if urgency.priority == Priority::Vital => Repeat::Never,
+            // This is a probe, which is to find out whether one attempt succeeds.
+            Method::HEAD if urgency.priority == Priority::Vital => Repeat::Never,
             Method::GET | Method::HEAD => Repeat::Hedge(Duration::ZERO),
             Method::PUT if request.headers().contains_key("x-amz-copy-source") => Repeat::Retry,
             Method::PUT if sent_bytes < BULK_BYTES || self.route.servers.len() > 1 => Repeat::Hedge(WRITE_HEDGE_AFTER),
