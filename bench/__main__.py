@@ -43,6 +43,7 @@ BENCHMARKS = {
     "lakes": Benchmark("lakes", "a usable estimate on Delta Lake, on Iceberg, and on history with a live stream"),
     "overload": Benchmark("overload", "warm queries while the object store is overloaded, or away", SERVERS),
     "windows": Benchmark("streams.live", "200,000 scans a second through Kafka, and the delay of windows", SERVERS),
+    "soak": Benchmark("streams.soak", "a million scans a second for 20 minutes, beside 80 analysts", SERVERS),
     "flink": Benchmark("streams.drain", "a backlog in Kafka, by turns with Flink", (*SERVERS, "install-flink")),
 }
 

@@ -6,6 +6,7 @@ stream has small batches, since etcd's work depends only on their number. Every 
 
 import argparse
 import json
+import math
 import multiprocessing
 import os
 import signal
@@ -15,7 +16,7 @@ import uuid
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from itertools import count
 from multiprocessing.sharedctypes import Synchronized
@@ -30,7 +31,7 @@ from support.api import Api
 from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import Cluster, running_cluster
 from support.etcd import Etcd, running_etcd
-from support.processes import raise_open_file_limit
+from support.processes import last_cores, pinned_to, raise_open_file_limit
 from support.windows import REQUEST_ERRORS, Follower, Judge, bounds_of
 
 STREAM, LATENESS_S, WINDOW_S = "scans", 2, 2
@@ -41,7 +42,7 @@ COUNTERS = {name: f'grpc_server_started_total{{grpc_method="{method}"' for name,
     "bytes out": "etcd_network_client_grpc_sent_bytes_total",
 }
 HEADER = ["a second, in all", "cores", *COUNTERS, "batches", "windows' lag s"]
-ROW_S = 15
+ROW_S, LAST_TRIES = 15, 6
 # A member may save up its share for this long.
 BURST_S, TICK_S = 0.2, 0.01
 
@@ -77,16 +78,21 @@ def sending(cluster: Cluster, senders: int, sent: streams.Sent) -> Iterator[None
     """Each sender has a batch of one scan a second, which it sends to random nodes until one takes it."""
     apis, numbers, is_over = [replace(node.api, silence_s=3) for node in cluster.nodes], count(), Event()
 
+    def try_to_send(scan: dict, key: str) -> bool:
+        with suppress(*REQUEST_ERRORS):
+            return bool(streams.post(choice(apis), STREAM, [scan], key))
+        return False
+
     def send() -> None:
         pause_s = random()
         while not is_over.wait(pause_s):
             began_s, number, key = time.time(), next(numbers), uuid.uuid4().hex
             scan = streams.scan(number, began_s + 3600 * (number % 500 == 499))
-            while True:
-                with suppress(*REQUEST_ERRORS):
-                    streams.post(choice(apis), STREAM, [scan], key)
-                    break
-                time.sleep(0.02)
+            tries_left = LAST_TRIES
+            while not try_to_send(scan, key):
+                tries_left -= is_over.is_set()
+                assert tries_left, "the cluster has not recovered, even with no limit on etcd"
+                time.sleep(1 if is_over.is_set() else 0.02)
             sent.scans.append(scan)
             pause_s = began_s + 1 - time.time()
 
@@ -107,8 +113,10 @@ class Meter:
         self.etcd, self.sent, self.rows = etcd, sent, []
 
     def read(self) -> Counter:
-        with ThreadPoolExecutor() as threads:
-            members = list(threads.map(lambda member: Api(member.url, None).metrics(), self.etcd.members))
+        """An etcd that has collapsed may not even give its counters, which are then not numbers."""
+        members = [dict.fromkeys(COUNTERS.values(), math.nan)]
+        with suppress(*REQUEST_ERRORS), ThreadPoolExecutor() as threads:
+            members = list(threads.map(lambda it: Api(it.url, None, silence_s=ROW_S).metrics(), self.etcd.members))
         counts = Counter(seconds=time.monotonic(), batches=len(self.sent.scans))
         counts["cores"] = sum(cpu_s(member.process.pid) for member in self.etcd.members)
         for name, prefix in COUNTERS.items():
@@ -140,11 +148,14 @@ def main() -> None:
     options, sent = parser.parse_args(), streams.Sent()
     raise_open_file_limit()
     sizes = {"nodes": options.nodes, "threads": 1, "memory": "256MiB"}
-    with (
-        tempfile.TemporaryDirectory() as scratch,
-        running_etcd(Path(scratch, "etcd"), size=3) as etcd,
-        running_cluster(Firstlight(options.binary.resolve()), Path(scratch), etcd=etcd.endpoints, **sizes) as cluster,
-    ):
+    firstlight, etcd_cores = Firstlight(options.binary.resolve()), last_cores(3)
+    with ExitStack() as stack:
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        # As three processes among hundreds, the members would not get their shares.
+        with pinned_to(etcd_cores):
+            etcd = stack.enter_context(running_etcd(scratch / "etcd", size=3))
+        with pinned_to(os.sched_getaffinity(0) - etcd_cores):
+            cluster = stack.enter_context(running_cluster(firstlight, scratch, etcd=etcd.endpoints, **sizes))
         meter = Meter(etcd, sent)
         meter.measure("idle", 1)
         streams.create(cluster, STREAM, f"{LATENESS_S}s", partitions=32, idle="2s")
@@ -154,9 +165,9 @@ def main() -> None:
             with governed(etcd, options.cores) as share:
                 meter.measure("with the stream", 1, follower)
                 share.value = options.squeeze
-                meter.measure("overloaded", 1, follower)
+                time.sleep(ROW_S)
                 share.value = options.cores
-                meter.measure("afterwards", options.periods, follower)
+                meter.measure("after the overload", options.periods, follower)
             print_table(HEADER, meter.rows)
         Judge(cluster, STREAM, sent).check(QUERY, WINDOW_S, WINDOW_S, follower)
         print(f"All {len(sent.scans):,} records and {len(follower.lines)} windows are right")

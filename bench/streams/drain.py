@@ -34,7 +34,7 @@ def fill(kafka: Kafka, scans: Scans, options: argparse.Namespace) -> dict[int, d
     for number, at in sent.items():
         while len(producer) > 50_000:
             producer.poll(0.01)
-        for scan in scans.batch(number, at):
+        for scan in scans.batch(number, at).splitlines():
             producer.produce(TOPIC, scan, partition=number % options.partitions)
     producer.flush()
     return sent

@@ -39,10 +39,10 @@ ANALYSTS = 80
 
 
 class Run:
-    def __init__(self, cluster: Cluster, scans: Scans, options: argparse.Namespace):
+    def __init__(self, cluster: Cluster, scans: Scans, options: argparse.Namespace, retention: str | None = None):
         self.cluster, self.scans, self.options, self.stream = cluster, scans, options, f"scans_{uuid.uuid4().hex[:8]}"
         stream = {"schema": SCHEMA, "time": "scan_time", "lateness": f"{LATENESS_S}s", "partitions": options.partitions}
-        cluster.run("stream", "create", self.stream, **stream)
+        cluster.run("stream", "create", self.stream, retention=retention, **stream)
         self.jobs = [cluster.api.submit(query(self.stream, window_s)) for window_s in options.windows]
         self.followers = [Follower(cluster, job) for job in self.jobs]
         self.began_s, self.apis = time.time(), [replace(node.api, silence_s=3) for node in cluster.nodes]
@@ -53,7 +53,7 @@ class Run:
         """Sends a batch; one in five is out of order. Returns its event time, due time and acknowledgement time."""
         due_s, key = self.began_s + number * BATCH / self.options.rate, {"Idempotency-Key": uuid.uuid4().hex}
         at = moment(due_s - DISORDER_S * (number % 5 == 4))
-        body = b"\n".join(self.scans.batch(number, at))
+        body = self.scans.batch(number, at)
         time.sleep(max(0, due_s - time.time()))
         for turn in count(number):
             with suppress(*REQUEST_ERRORS):
@@ -61,19 +61,18 @@ class Run:
                 return at, due_s, time.time()
             time.sleep(0.02)
 
+    def of_the_stream(self, sql: str) -> str:
+        """The scans are sent with new times, but their promises still span the month that analysts ask about."""
+        sql = sql.replace("s.scan_time >=", "s.promised_time >=").replace("s.scan_time <", "s.promised_time <")
+        return sql.replace("FROM scans", f"FROM {self.stream}")
+
     def rush(self) -> None:
         """Different queries of the stream's table, all at once and each to its exact answer."""
         asked = [it.sql for it in questions(Random(), 4 * ANALYSTS) if "JOIN" not in it.sql][:ANALYSTS]
 
         def ask(number: int) -> float:
-            # The scans are sent with new times, but their promises still span the month that analysts ask about.
-            sql = (
-                asked[number]
-                .replace("s.scan_time >=", "s.promised_time >=")
-                .replace("s.scan_time <", "s.promised_time <")
-            )
             api = self.cluster.nodes[number % len(self.apis)].api
-            recording = api.record(sql.replace("FROM scans", f"FROM {self.stream}"))
+            recording = api.record(self.of_the_stream(asked[number]))
             return recording.wait_s(final(recording.events))
 
         with ThreadPoolExecutor(ANALYSTS) as threads:
@@ -102,10 +101,14 @@ class Run:
         counts = streams.wait_for_records(self.cluster, self.stream, len(batches) * BATCH)
         print(counts)
         assert sum(counts.values()) == len(batches) * BATCH
-        sql = f"SELECT DISTINCT scan_time FROM {self.stream} WHERE _timing <> 'on_time'"
-        marked = {datetime.fromisoformat(row["scan_time"][:-1]) for row in streams.rows(self.cluster, sql)}
+        marked = self.marked_times()
         assert not marked & {at for at, _, stored_s in batches if moment(stored_s - LATENESS_S) < at}
         return {number: at for number, (at, _, _) in enumerate(batches) if at not in marked}
+
+    def marked_times(self) -> set[datetime]:
+        """The times of the batches that the table has as late or future."""
+        sql = f"SELECT DISTINCT scan_time FROM {self.stream} WHERE _timing <> 'on_time'"
+        return {datetime.fromisoformat(row["scan_time"][:-1]) for row in streams.rows(self.cluster, sql)}
 
     def judge(self, batches: list[tuple[datetime, float, float]]) -> None:
         table = [figures("acknowledgements", [(stored_s - due_s, due_s) for _, due_s, stored_s in batches])]

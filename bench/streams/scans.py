@@ -6,6 +6,7 @@ of times, and DuckDB can still compute every window from the single scans.
 
 from collections import defaultdict
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from pathlib import Path
 
 import duckdb
@@ -39,10 +40,17 @@ class Scans:
         self._db.execute(f"""CREATE TABLE sample AS SELECT * EXCLUDE (scan_time) FROM '{folder}/scans/*.parquet';
             COPY sample TO '{folder}/scans.jsonl'""")
         self._tails = [line[1:] for line in (folder / "scans.jsonl").read_bytes().splitlines()]
+        (folder / "scans.jsonl").unlink()
 
-    def batch(self, number: int, at: datetime) -> list[bytes]:
+    def batch(self, number: int, at: datetime) -> bytes:
+        """The scans, one on each line."""
         head, first = f'{{"scan_time":"{at.isoformat(" ", "milliseconds")}",'.encode(), number % SLICES * BATCH
-        return [head + tail for tail in self._tails[first : first + BATCH]]
+        return head + (b"\n" + head).join(self._tails[first : first + BATCH])
+
+    def charges(self) -> list[Decimal]:
+        """The total charge of each slice."""
+        sql = f"SELECT sum(charge) FROM sample GROUP BY rowid // {BATCH} ORDER BY rowid // {BATCH}"
+        return [total for (total,) in self._db.sql(sql).fetchall()]
 
     def windows(self, sent: dict[int, datetime], window_s: int) -> dict[datetime, Result]:
         """The expected windows, ordered by start. `sent` has the time of each batch."""
