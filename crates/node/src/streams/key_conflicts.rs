@@ -18,6 +18,8 @@ use crate::cluster::wire::{PeerRequest, decode, encode};
 
 /// How long to wait for the sequencer's node before also watching the stored decisions.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// An overloaded metadata store slows every sequencer, and must not be polled for every batch as well.
+const HEDGE_DELAY_IN_OVERLOAD: Duration = Duration::from_millis(2500);
 
 /// Longer than a lease, so that the check survives the replacement of a dead sequencer.
 const DEADLINE: Duration = Duration::from_secs(5);
@@ -42,7 +44,7 @@ pub(crate) async fn is_conflict(
         decode::<bool>(&reply).ok()
     };
     let from_decisions = async {
-        sleep(HEDGE_DELAY).await;
+        sleep(if membership.is_store_overloaded() { HEDGE_DELAY_IN_OVERLOAD } else { HEDGE_DELAY }).await;
         stream.is_conflict_as_decided(partition, offset, arrival).await
     };
     tokio::select! {

@@ -8,15 +8,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use firstlight_model::stream::{Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position};
 use firstlight_model::{Cut, Failure};
 use futures::StreamExt;
 use futures::future::try_join_all;
 
 use super::progress::LOCAL_SEQUENCER_TIMEOUT;
-use super::{ChunkRows, LEASE, Stream, decode, encode, fenced_put, heads_prefix};
-use crate::meta::Version;
+use super::{ChunkRows, LEASE, Stream, decode, encode, heads_prefix, unless_fenced};
+use crate::meta::{Put, Version};
 use crate::objects::{Priority, with_urgency};
+use crate::retry::retry_transient;
 
 /// A search for an expired key reads at most this many pages, which cover over three hours. A much longer one could
 /// outlast every sequencer that tried it, since a standby replaces one that stores nothing for some seconds.
@@ -130,7 +132,7 @@ impl Stream {
         head: &Head,
         rows: Option<ChunkRows>,
     ) -> Result<Version, Failure> {
-        let version = fenced_put(&self.stores.meta, &self.head_key(partition), expected, encode(head)).await?;
+        let version = self.put_head(partition, expected, encode(head)).await?;
         if let Some(rows) = rows {
             self.stores.cache.keep_chunk(self.id(), partition, head.position.seq - 1, Arc::new(rows));
         }
@@ -143,6 +145,26 @@ impl Stream {
             with_urgency(Priority::Vital, writes).await?;
         }
         Ok(version)
+    }
+
+    /// Repeats a write whose outcome is unknown. A sequencer that started again would ask more of a store that is already slow.
+    async fn put_head(&self, partition: u32, expected: Option<Version>, value: Bytes) -> Result<Version, Failure> {
+        let (meta, key) = (&self.stores.meta, self.head_key(partition));
+        let repeat = || async {
+            Ok(match meta.put_if(&key, expected, value.clone()).await? {
+                Put::Conflict => meta
+                    .get(&key)
+                    .await?
+                    .filter(|it| it.value == value)
+                    .map_or(Put::Conflict, |it| Put::Written(it.version)),
+                written => written,
+            })
+        };
+        let outcome = match meta.put_if(&key, expected, value.clone()).await {
+            Err(failure) if failure.is_retryable() && expected.is_some() => retry_transient(repeat).await,
+            outcome => outcome,
+        };
+        unless_fenced(&key, outcome?)
     }
 
     /// Fails unless the shared store holds the full page that [`Stream::store_head`] has just written for `head`.

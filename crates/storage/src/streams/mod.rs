@@ -398,7 +398,11 @@ pub(crate) async fn update<Value: Serialize + DeserializeOwned, Outcome>(
 /// Writes a key that should have only one writer. After a conflict or an unknown outcome, the writer must start again
 /// from what is stored.
 async fn fenced_put(meta: &MetaStore, key: &str, expected: Option<Version>, value: Bytes) -> Result<Version, Failure> {
-    match meta.put_if(key, expected, value).await? {
+    unless_fenced(key, meta.put_if(key, expected, value).await?)
+}
+
+fn unless_fenced(key: &str, outcome: Put) -> Result<Version, Failure> {
+    match outcome {
         Put::Written(version) => Ok(version),
         Put::Conflict => Err(Failure::Transient(format!("another node has taken over {key}"))),
     }
