@@ -426,3 +426,28 @@ def test_now_is_the_clusters_time(tmp_path, offset):
         for function in ("now()", "CURRENT_TIMESTAMP"):
             (row,) = answer(fast, f"SELECT epoch({function}) AS seconds")
             assert abs(row["seconds"] - time.time()) < 600
+
+
+def test_no_record_expires_early_when_every_clock_jumps_ahead(tmp_path):
+    """The stream `brief` shows when the retention has had its turn."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        create(api, partitions=1, retention="1day")
+        definition = {"schema": streams.SCHEMA, "time": "scan_time", "lateness": "2s", "partitions": 1}
+        api.json("PUT", "/v1/streams/brief", definition | {"retention": "1s"})
+        deliver(api, [scan(1, time.time())], "first")
+        wait_until(lambda: tabled(api) == 1, "the record is in the table")
+
+        nodes.stop("a")
+        set_offset(30 * 86_400)
+        api = nodes.start("a", variables)
+        assert streams.reply_status(api, "brief", [scan(2, time.time())], "second") == 200
+
+        def has_come_and_gone() -> bool:
+            status = api.json("GET", "/v1/streams/brief")
+            is_tabled = sum(status["records"].values()) - status["partitions"][0]["untabled_records"] == 1
+            return is_tabled and answer(api, "SELECT id FROM brief") == []
+
+        assert within(60, has_come_and_gone)
+        assert answer(api, "SELECT id FROM scans") == [{"id": 1}]

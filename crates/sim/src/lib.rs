@@ -21,6 +21,7 @@
 //! | `scenario`, `faults` | what goes wrong, and when; seeds from [`FIRST_SAMPLED_SEED`] on also draw a kept sample |
 //! | `checks`, `marks` | one check for each promise, and proof that the rare branches ran |
 //! | `sinks` | a separate model, of one sink and its destination |
+//! | `revisions` | a separate model, of one partition of a stream that is altered and has a retention |
 //! | `load` | a separate model, of many jobs that compete for a large cluster: `firstlight-sim load 400 2` |
 
 mod checks;
@@ -34,6 +35,7 @@ mod marks;
 mod network;
 mod node;
 mod outcome;
+mod revisions;
 mod rng;
 mod scenario;
 mod sinks;
@@ -48,6 +50,7 @@ pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
 pub use load::{Load, Waits};
 pub use marks::Mark;
 pub use outcome::{CallTimes, OpeningCosts, Outcome, SeedReport};
+pub use revisions::{Flaw, StreamPromise, StreamRun, run_stream};
 pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
 pub use sinks::{Deliveries, run_sink};
 pub use windows::SimStream;

@@ -7,6 +7,10 @@
 //! partition has a decision whose watermark has reached its end.
 
 mod definition;
+mod entry;
+pub mod parts;
+mod pins;
+pub mod retention;
 mod status;
 mod topic_history;
 mod unknown_keys;
@@ -19,6 +23,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::definition::{Alteration, EpochUnit, MessageFormat, StreamDefinition, TopicStart, parse_retention};
+pub use self::entry::{PartitionStart, StreamEntry};
+pub use self::pins::Pins;
 pub use self::status::{Ingested, PartitionStatus, Rejection, Resumed, StreamStatus};
 pub use self::topic_history::TopicHistory;
 pub use self::unknown_keys::{HIDDEN_COLUMN, UNKNOWN_KEYS_COLUMN, UnknownKeys, may_read_unknown_keys};

@@ -8,6 +8,7 @@ mod heavy;
 mod opening;
 mod overload;
 mod regressions;
+mod revisions;
 mod sinks;
 mod stages;
 mod starvation;

@@ -1,10 +1,11 @@
 //! Streams: their logs, their sequencers' decisions, and their tables.
 //!
 //! ```text
-//! metadata   streams/NAME                the definition, or nothing while it is reserved   (`entry`)
+//! metadata   streams/NAME                the definition, or nothing while it is reserved
 //!            heads/ID/PARTITION          the latest decisions, and the fence          (`decisions`)
 //!            manifests/ID/PARTITION      which files hold the chunks so far           (`table`)
 //!            pins/ID                     which decisions queries still need           (`pins`)
+//!            clocks/ID/PARTITION         the time that its retention has seen pass    (`table`)
 //! store      streams/ID/decisions/...    earlier decisions, by the page
 //!            streams/ID/{table,rejected}/...
 //!            streams/ID/checkpoints/...  copies of the heads and the manifests        (`recovery`)
@@ -30,7 +31,6 @@ mod cache;
 mod chunk;
 mod chunk_rows;
 mod decisions;
-mod entry;
 mod log;
 mod pins;
 mod progress;
@@ -55,7 +55,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stored::{decode, encode};
-use firstlight_model::stream::{Micros, PARTITIONS_MAX, StreamDefinition, StreamId};
+use firstlight_model::stream::{Micros, PARTITIONS_MAX, StreamDefinition, StreamEntry, StreamId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -66,8 +66,7 @@ pub use self::batch::Batch;
 use self::cache::StreamCache;
 pub use self::chunk::ChunkBuilder;
 pub use self::chunk_rows::ChunkRows;
-use self::entry::StreamEntry;
-use self::log::Description;
+use self::log::{Description, Topic};
 pub use self::log::{Log, Logs, Message, Reader, Stamp, TopicWriter};
 pub use self::pins::Start;
 pub use self::progress::SequencingProgress;
@@ -250,11 +249,11 @@ impl Streams {
         let Some(stored) = meta.get(&key).await? else { return Ok(()) };
         let entry: StreamEntry = decode(&stored.value)?;
         if self.revoke_reservation(&entry.name).await? != Some(id) {
-            if !entry.topic().is_user_code {
-                self.logs()?.backend().remove(&entry.topic().name).await?;
+            if !Topic::of(&entry).is_user_code {
+                self.logs()?.backend().remove(&Topic::of(&entry).name).await?;
             }
             store.delete_prefix(&format!("streams/{id}")).await?;
-            for prefix in [heads_prefix(id), table::manifests_prefix(id), pins::key_of(id)] {
+            for prefix in [heads_prefix(id), table::manifests_prefix(id), pins::key_of(id), table::clocks_prefix(id)] {
                 for (key, stored) in meta.list(&prefix).await? {
                     meta.delete_if(&key, stored.version).await?;
                 }
@@ -309,15 +308,19 @@ impl Streams {
         if !(1..=PARTITIONS_MAX).contains(&partitions) {
             return Err(Failure::Permanent(format!("a stream has 1 to {PARTITIONS_MAX} partitions, not {partitions}")));
         }
-        let mut entry = StreamEntry { topic_id, warnings, ..StreamEntry::new(name, definition, created, partitions) };
+        let mut entry = StreamEntry {
+            topic_id,
+            warnings,
+            ..StreamEntry::new(StreamId(rand::random()), name, definition, created, partitions)
+        };
         // Opening validates the definition, before anything is stored.
         let mut stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
         entry.starts = stream.find_starts().await?;
         let Some(reservation) = self.reserve(name).await? else { return Ok(None) };
         // If this creation dies from here on, the tombstone gets its topic and files purged.
         self.write_tombstone(&entry).await?;
-        if !entry.topic().is_user_code {
-            let made = logs.create(&entry.topic().name, partitions).await?;
+        if !Topic::of(&entry).is_user_code {
+            let made = logs.create(&Topic::of(&entry).name, partitions).await?;
             entry.topic_id = made.description.id;
             entry.warnings = made.warnings;
         }

@@ -4,44 +4,16 @@
 //! atomically. A floor is raised only as far as the pins allow, and before any page below it is deleted. A pin is
 //! accepted only at or above the floor.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firstlight_model::stream::{Decision, MIN_TIME, Micros, PAGE_DECISIONS, Position, StreamId, micros};
-use firstlight_model::{Failure, JobId, stored};
+use firstlight_model::stream::{Decision, MIN_TIME, Micros, PAGE_DECISIONS, Pins, Position, StreamId, micros};
+use firstlight_model::{Failure, JobId};
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 
 use super::{Stream, decode, encode, update};
 
 /// The most pages that one call deletes.
 const PAGES_AT_ONCE: u64 = 1024;
-
-#[derive(Default, Serialize, Deserialize)]
-struct Pins {
-    /// By partition, the first decision that is kept. It is always the first of a page.
-    floors: Vec<u64>,
-    /// By job and partition, the first decision that the job needs.
-    held: BTreeMap<JobId, Vec<u64>>,
-    /// By partition, the first decision whose rows the table's retention has left.
-    #[serde(deserialize_with = "stored::since::<5, _, _>")]
-    retained: Vec<u64>,
-}
-
-impl Pins {
-    /// Adds the partitions that the stream has gained. Every job needs all of those.
-    fn widen_to(&mut self, partitions: u32) {
-        let partitions = self.floors.len().max(partitions as usize);
-        for seqs in [&mut self.floors, &mut self.retained].into_iter().chain(self.held.values_mut()) {
-            seqs.resize(seqs.len().max(partitions), 0);
-        }
-    }
-
-    /// The first decision of a partition that any job needs, unless that is after `wanted`.
-    fn first_held(&self, at: usize, wanted: u64) -> u64 {
-        self.held.values().map(|seqs| seqs[at]).fold(wanted, u64::min)
-    }
-}
 
 /// Where a continuous query starts to read.
 #[derive(Clone, Debug)]
@@ -58,11 +30,7 @@ impl Stream {
     pub async fn pin_from(&self, holder: JobId, time: Micros) -> Result<Start, Failure> {
         // Pin all that is left while searching, but never lower an existing pin: a query that was submitted twice may
         // be running already.
-        let hold = |pins: &mut Pins| {
-            let floors =
-                pins.floors.iter().zip(&pins.retained).map(|(&floor, &retained)| floor.max(retained)).collect();
-            Ok(pins.held.entry(holder).or_insert(floors).clone())
-        };
+        let hold = |pins: &mut Pins| Ok(pins.hold_all(holder));
         let (floors, heads) = (self.change_pins(hold).await?, self.heads().await?);
         let searches = (0..).zip(floors).zip(heads).map(|((partition, floor), head)| {
             let floor = floor.max(head.map_or(0, |head| head.unbroken_from));
@@ -132,11 +100,7 @@ impl Stream {
         let unbroken_from = self.head(partition).await?.map_or(0, |(head, _)| head.unbroken_from);
         let floor = pins.floors[at].max(pins.retained[at]).max(unbroken_from);
         let wanted = self.search(partition, floor, |decision| decision.from.counts.rows() >= rows).await?;
-        let raise = |pins: &mut Pins| {
-            pins.retained[at] = pins.retained[at].max(pins.first_held(at, wanted.seq));
-            Ok(pins.retained[at])
-        };
-        let retained = self.change_pins(raise).await?;
+        let retained = self.change_pins(|pins| Ok(pins.release(at, wanted.seq))).await?;
         if retained >= wanted.seq {
             return Ok(rows);
         }

@@ -11,6 +11,7 @@ use arrow::array::RecordBatch;
 use firstlight_model::Failure;
 use firstlight_model::stream::Decision;
 
+use super::log::Topic;
 use super::{ChunkBuilder, ChunkRows, Reader, Stream};
 use crate::objects;
 
@@ -142,7 +143,7 @@ impl Stream {
         backoff.on_progress();
         // A recreated topic of the same name has the same offsets, so check that this is still the original.
         if self.definition().topic.is_some() {
-            let (logs, topic) = (self.log_store.clone(), self.entry.topic().name);
+            let (logs, topic) = (self.log_store.clone(), Topic::of(&self.entry).name);
             let now = objects::wait(async move { logs.backend().describe(&topic).await })?;
             self.replaced(now).map_or(Ok(()), |why| Err(Failure::Permanent(why)))?;
             if decision.revision < self.entry.topic_replaced {

@@ -12,11 +12,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_model::stream::{Decision, Head, Loss, Micros, Position};
+use firstlight_model::stream::{Decision, Head, Loss, Micros, PartitionStart, Position};
 use futures::{StreamExt, TryStreamExt};
 
 use super::altering::POLL_PERIOD;
-use super::entry::PartitionStart;
 use super::{Salvage, Stream, StreamEntry, Streams, TableWriter};
 
 /// How long a resumption waits for the table to take in what a halted partition can still give it.

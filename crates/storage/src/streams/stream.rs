@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::admissions::Admissions;
+use super::log::Topic;
 use super::progress::PartitionView;
 use super::shared_read::SharedRead;
 use super::{Log, Logs, Stores, StreamEntry, dropped};
@@ -153,7 +154,7 @@ impl Stream {
 
     /// The rules that decide records' timings and the watermark.
     pub fn rules(&self) -> Rules {
-        Rules { former_lateness: self.entry.former_lateness, ..self.definition().rules() }
+        self.entry.rules()
     }
 
     /// A parser of the stream's records.
@@ -199,7 +200,7 @@ impl Stream {
 
     pub(super) fn state_of(&self, partition: u32) -> &PartitionState {
         self.shared.partitions[partition as usize].get_or_init(|| {
-            let log = self.log_store.backend().partition(&self.entry.topic(), partition);
+            let log = self.log_store.backend().partition(&Topic::of(&self.entry), partition);
             let (view, serial_seen, admissions) = Default::default();
             Box::new(PartitionState { log, view, serial_seen, admissions })
         })

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use firstlight_model::stream::{Decision, Head, MIN_TIME, PARTITIONS_MAX, Position, TopicStart, micros};
+use firstlight_model::stream::{
+    Decision, Head, MIN_TIME, PARTITIONS_MAX, PartitionStart, Position, TopicStart, micros,
+};
 use firstlight_model::{Failure, NodeId, Since};
 use futures::future::try_join_all;
 
 use super::Stream;
-use super::entry::PartitionStart;
-use super::log::{Description, RESUME_ADVICE};
+use super::log::{Description, RESUME_ADVICE, Topic};
 use crate::objects;
 
 const INSPECTION_TIMEOUT: Duration = Duration::from_millis(700);
@@ -87,7 +88,7 @@ impl Stream {
         if self.entry.topic_id.is_none() && self.definition().topic.is_none() {
             return Ok(Description { id: None, partitions: self.partitions() });
         }
-        self.log_store.backend().describe(&self.entry.topic().name).await
+        self.log_store.backend().describe(&Topic::of(&self.entry).name).await
     }
 
     fn why_unreadable(&self, now: Description) -> Option<String> {
@@ -98,7 +99,7 @@ impl Stream {
         self.entry.topic_id.zip(now.id).filter(|(before, now)| before != now).map(|_| {
             format!(
                 "the topic {} was deleted and created again, and what had not been read of it is lost. {RESUME_ADVICE}",
-                self.entry.topic().name
+                Topic::of(&self.entry).name
             )
         })
     }
@@ -147,7 +148,7 @@ impl Stream {
             Err(failure) => return Err(failure),
         };
         // Compaction changes old offsets too, and skips nothing new.
-        let (logs, topic) = (self.log_store.clone(), self.entry.topic().name);
+        let (logs, topic) = (self.log_store.clone(), Topic::of(&self.entry).name);
         let may_be_compacted = objects::wait(async move { logs.backend().inspect(&topic).await })?.may_be_compacted();
         if may_be_compacted || held.map_or(Ok(false), |held| decided.is_remnant(partition, last, held))? {
             return Ok(None);

@@ -47,6 +47,8 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
     if let Some(resumption) = &head.resumption {
         writer.resume(resumption, now()?, check_store)?;
     }
+    let started = Instant::now();
+    writer.expire(now()?, started.elapsed())?;
     let (mut progress, mut replay) = (stream.watch(*partition), Replay::default());
     let mut committed = Instant::now();
     let mut collected_at = Instant::now();
@@ -102,9 +104,9 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         }
         if is_gc_due {
             collected_at = Instant::now();
-            let now = now()?;
+            let (now, uptime) = (now()?, started.elapsed());
             check_store()?;
-            writer.expire(now)?;
+            writer.expire(now, uptime)?;
             let first_needed = writer.checkpoint()?;
             writer.check_checkpoint(check_store)?;
             if writer.has_garbage(now) {

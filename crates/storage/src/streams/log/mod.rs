@@ -21,7 +21,7 @@ use std::time::Instant;
 use async_trait::async_trait;
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_model::stream::Micros;
+use firstlight_model::stream::{Micros, StreamEntry};
 
 pub use self::kafka_writer::TopicWriter;
 pub(super) use self::schema_registry::SchemaRegistry;
@@ -71,6 +71,16 @@ pub(super) struct Topic {
     pub(super) name: String,
     /// Whether the topic is filled by the user's own producers. If so, we never change it.
     pub(super) is_user_code: bool,
+}
+
+impl Topic {
+    pub(super) fn of(entry: &StreamEntry) -> Topic {
+        let external = entry.definition.topic.clone();
+        Topic {
+            is_user_code: external.is_some(),
+            name: external.unwrap_or(format!("firstlight.{}.{}", entry.name, entry.id)),
+        }
+    }
 }
 
 /// A topic's current identity and size.

@@ -4,9 +4,8 @@
 //!
 //! Invariant: the merges that are under way on a node write no more than half its memory for streams, or are only one.
 
+use firstlight_model::stream::parts::FULL_BYTES;
 use tokio::sync::{Semaphore, SemaphorePermit};
-
-use super::manifest::FULL_BYTES;
 
 const FULL_BYTES_MIN: u64 = 2 << 20;
 

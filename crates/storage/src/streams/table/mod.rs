@@ -29,14 +29,15 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use firstlight_model::Failure;
+use firstlight_model::stream::parts::{TablePart, without_lost};
 use firstlight_model::stream::{Position, StreamId};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::manifest::Manifest;
-use self::manifest::{TablePart, without_lost};
 pub(super) use self::memory::FileMemory;
+pub(super) use self::retention::clocks_prefix;
 pub use self::writer::TableWriter;
 use super::chunk_rows::REJECTED;
 use super::{Stores, Stream, Streams, decode, encode};

@@ -6,13 +6,13 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use firstlight_model::Failure;
+use firstlight_model::stream::parts::FULL_BYTES;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 
-use super::manifest::FULL_BYTES;
 use crate::tables::finish_sealed;
 
 /// Each row group becomes one block of the table.

@@ -7,9 +7,9 @@ use std::cmp::Reverse;
 use std::collections::HashSet;
 
 use firstlight_model::Failure;
+use firstlight_model::stream::parts::TablePart;
 use parquet::file::metadata::KeyValue;
 
-use super::manifest::TablePart;
 use super::{Manifest, StreamTable, off_the_runtime};
 use crate::streams::Stream;
 use crate::tables::SealedFooter;

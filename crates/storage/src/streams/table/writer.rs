@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::Failure;
+use firstlight_model::stream::parts::{Merge, TablePart, close, merged, next_merge};
+use firstlight_model::stream::retention::{self, Witness};
 use firstlight_model::stream::{Decision, Micros, Position, micros};
 
 use super::StreamTable;
-use super::manifest::{Manifest, Merge, TablePart, close, merged, next_merge};
+use super::manifest::Manifest;
 use super::parquet_buffer::ParquetBuffer;
-use super::retention;
 use super::unlisted::first_row_entry;
 use crate::meta::Version;
 use crate::streams::recovery::Checkpoint;
@@ -50,6 +51,7 @@ pub struct TableWriter {
     is_in_backlog: bool,
     /// The serial of this writer's last checkpoint, and the first decision that it needs.
     checkpointed: Option<(u64, u64)>,
+    witness: Witness,
 }
 
 impl TableWriter {
@@ -74,6 +76,7 @@ impl TableWriter {
             buffers: [None, None],
             is_in_backlog: false,
             checkpointed: None,
+            witness: Witness::default(),
         };
         let has_room = writer.manifest.retired.len() < RETIRED_MAX_AT_CLAIM;
         // The previous writer may have stored these files without committing them, so schedule their deletion.
@@ -293,13 +296,23 @@ impl TableWriter {
     }
 
     /// Takes the parts that have outlived the stream's retention out of the tables, but none that a continuous job needs.
-    pub fn expire(&mut self, now: Micros) -> Result<(), Failure> {
-        let Some(retention) = self.stream.definition().retention else { return Ok(()) };
+    /// `uptime` is from a monotonic clock. Only the time between this writer's calls makes parts older.
+    pub fn expire(&mut self, now: Micros, uptime: Duration) -> Result<(), Failure> {
+        let (is_first_call, stream) = (!self.witness.has_begun(), &self.stream);
+        let witnessed = self.witness.observe(now, uptime);
+        let Some(retention) = stream.definition().retention else {
+            return if is_first_call {
+                stream.stores.runtime.block_on(stream.forget_clock(self.partition))
+            } else {
+                Ok(())
+            };
+        };
+        let horizon = stream.stores.runtime.block_on(stream.advance_clock(self.partition, witnessed))?.ago(retention);
         let waiting = self.manifest.expired.len();
         // While the shared store refuses deletions, the list must not grow for ever.
         for kind in StreamTable::BOTH.into_iter().filter(|_| waiting < RETIRED_MAX) {
             let parts = &mut self.manifest.parts[kind as usize];
-            let Some(mut rows) = retention::expired_rows(parts, now.saturating_sub(micros(retention))) else {
+            let Some(mut rows) = retention::expired_rows(parts, horizon) else {
                 continue;
             };
             if kind == StreamTable::Records {

@@ -64,17 +64,23 @@ fn a_batch_with_a_column_that_its_reader_lacks_is_put_off_and_not_taken_for_dama
     assert!(matches!(pushed, Err(Failure::Transient(_))), "{pushed:?}");
 }
 
+/// Applies the retention, with both clocks at `now`.
+fn expire_at(writer: &mut TableWriter, now: Micros) {
+    writer.expire(now, Duration::from_micros(now as u64)).unwrap();
+}
+
 #[test]
 fn expired_files_are_deleted_once_no_query_or_job_needs_them() {
     const DAY: Micros = 86_400 * SECOND;
     let mut fixture = StreamFixture::new();
     fixture.alter(|definition| definition.retention = Some(Duration::from_secs(86_400)));
     let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
+    expire_at(&mut writer, 0);
     let mut decisions = Vec::from_iter((0..8).map(|_| fixture.commit_next(&mut writer, DAY)));
     decisions.extend([2 * DAY, 3 * DAY].map(|now| fixture.commit_next(&mut writer, now)));
     let (stream, job, whole) = (fixture.stream.clone(), JobId(1), fixture.table_snapshot());
     let rows_after_expiry = |writer: &mut TableWriter| {
-        writer.expire(3 * DAY + SECOND).unwrap();
+        expire_at(writer, 3 * DAY + SECOND);
         fixture.count_rows(&fixture.table_snapshot()).unwrap()
     };
 
@@ -109,7 +115,7 @@ fn the_files_of_an_expired_index_go_with_it() {
     assert!(fixture.table_snapshot().keys().any(|key| key.ends_with(".index")));
     fixture.alter(|definition| definition.retention = Some(Duration::from_secs(1)));
     let (mut writer, pinned) = (TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap(), pinned.unwrap());
-    writer.expire(YEAR).unwrap();
+    expire_at(&mut writer, YEAR);
     writer.collect_garbage(2 * YEAR, &pinned.keys().collect()).unwrap();
     assert_eq!((fixture.count_rows(&fixture.table_snapshot()), fixture.count_rows(&pinned)), (Ok(0), Ok(20)));
     writer.collect_garbage(2 * YEAR, &HashSet::new()).unwrap();

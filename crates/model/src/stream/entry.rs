@@ -3,14 +3,15 @@
 //! Invariant: an entry can give the columns of every earlier revision, since decisions and continuous jobs name the one
 //! that they were made with. Columns and partitions are only ever added.
 
-use firstlight_model::stored;
-use firstlight_model::stream::{FormerLateness, MIN_TIME, Micros, Revision, StreamDefinition, StreamId, micros};
 use serde::{Deserialize, Serialize};
 
-use super::log::Topic;
+use super::{FormerLateness, MIN_TIME, Micros, Revision, Rules, StreamDefinition, StreamId, micros};
+use crate::stored;
 
+/// What is stored of a stream, at one revision.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct StreamEntry {
+#[allow(missing_docs, reason = "the fields' names say it all")]
+pub struct StreamEntry {
     pub id: StreamId,
     pub name: String,
     pub definition: StreamDefinition,
@@ -38,8 +39,10 @@ pub(super) struct StreamEntry {
     pub topic_replaced: Revision,
 }
 
+/// Where a stream begins to read one partition.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct PartitionStart {
+pub struct PartitionStart {
+    /// The first offset.
     pub offset: u64,
     /// The messages before this offset are older than the stream, and may expire unread without halting it.
     pub history_end: u64,
@@ -53,9 +56,16 @@ impl PartitionStart {
 }
 
 impl StreamEntry {
-    pub fn new(name: &str, definition: StreamDefinition, created: Micros, partitions: u32) -> StreamEntry {
+    /// The first revision.
+    pub fn new(
+        id: StreamId,
+        name: &str,
+        definition: StreamDefinition,
+        created: Micros,
+        partitions: u32,
+    ) -> StreamEntry {
         StreamEntry {
-            id: StreamId(rand::random()),
+            id,
             name: name.to_owned(),
             definition,
             created,
@@ -71,14 +81,12 @@ impl StreamEntry {
         }
     }
 
-    pub fn topic(&self) -> Topic {
-        let external = self.definition.topic.clone();
-        Topic {
-            is_user_code: external.is_some(),
-            name: external.unwrap_or(format!("firstlight.{}.{}", self.name, self.id)),
-        }
+    /// The rules that decide records' timings and the watermark.
+    pub fn rules(&self) -> Rules {
+        Rules { former_lateness: self.former_lateness, ..self.definition.rules() }
     }
 
+    /// Where a partition starts, if that is stored.
     pub fn start_of(&self, partition: u32) -> Option<PartitionStart> {
         self.starts.get(partition as usize).copied().flatten()
     }
