@@ -45,6 +45,10 @@ def builds(api) -> dict[str, str]:
     return {node["id"]: node["build"] for node in api.json("GET", "/v1/nodes")}
 
 
+def states(api) -> dict[str, str]:
+    return {job["job"]: job["state"] for job in api.json("GET", "/v1/jobs")}
+
+
 def start_missing(cluster: Cluster, build: Firstlight, nodes: int) -> None:
     build.run("cluster", "up", dir=cluster.folder, nodes=nodes)
     cluster.look_up()
@@ -119,7 +123,7 @@ def test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again(firstligh
         cluster.add_tables(tables)
         start_missing(cluster, new_build, 2)
         old, new = cluster.nodes
-        build, options = builds(old.api)[old.id], {"output": tmp_path / "out/lanes", "output_format": "jsonl"}
+        options = {"output": tmp_path / "out/lanes", "output_format": "jsonl"}
         with held_in_scan(30) as comment:
             command = cluster.firstlight.start(
                 "sql", f"{endless.QUICK_SQL} {comment}", cluster=old.api.url, format="jsonl", **options
@@ -127,14 +131,39 @@ def test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again(firstligh
             job = parse_event(command.stdout.readline())["job"]
             endless.next_estimate(map(parse_event, command.stdout))
             kill(old.pid)
-            *_, ending = new.api.watch(job)
-        assert f"begun by build {build}" in ending["message"]
-        assert (ending["code"], ending["resubmit"]) == ("build_changed", True)
+            wait_until(lambda: new.api.json("GET", f"/v1/jobs/{job}")["job"] != job, "the job has started again")
         events = [parse_event(line) for line in command.stdout]
         assert (command.wait(), events[-1]["type"]) == (0, "final"), command.stderr.read()
-        assert events[-1]["job"] != job
+        successor = events[-1]["job"]
+        assert f"started again as job {successor}" in events[-1]["warnings"][0]
+        assert states(new.api) == {job: "failed", successor: "finished"}
+        assert new.api.metrics()["firstlight_chunks_mapped_total"] >= ROWS / 250
         written = [json.loads(line) for part in (tmp_path / "out/lanes").glob("part*") for line in part.open()]
         assert sum(row["n"] for row in written) == ROWS
+
+
+def test_jobs_that_nobody_watches_start_again_too_and_only_once(firstlight, new_build, tables, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=1, **SMALL) as cluster:
+        cluster.add_tables(tables)
+        start_missing(cluster, new_build, 3)
+        old, new, other = cluster.nodes
+        with held_in_scan(30) as comment:
+            sql = f"SELECT lane, count(*) AS n, max(kg) AS kg {comment} FROM endless GROUP BY lane"
+            query, unwanted, saving = map(old.api.submit, [sql, sql, f"CREATE TABLE lanes AS {sql}"])
+            with_receipt = old.api.submit(sql, receipt=True)
+            kill(old.pid)
+            # Only a listing asks nothing of the jobs themselves.
+            wait_until(lambda: Counter(states(new.api).values()) == {"failed": 4, "running": 3}, "three start again")
+            other.api.cancel(unwanted)
+            kill(other.pid)
+        ended = {"failed": 4, "finished": 2, "stopped": 1}
+        wait_until(lambda: Counter(states(new.api).values()) == ended, "they have ended")
+        assert new.api.result(query)["n"].to_pylist() == [ROWS // 4] * 4
+        assert list(new.api.watch(saving))[-1]["type"] == "final"
+        assert scans.answer(new.api, "SELECT sum(n)::BIGINT AS n FROM lanes") == [{"n": ROWS}]
+        *_, ending = new.api.watch(with_receipt)
+        assert "begun by build" in ending["message"]
+        assert (ending["code"], ending["resubmit"]) == ("build_changed", True)
 
 
 def test_a_node_does_not_start_beside_one_of_another_stored_format(tmp_path):

@@ -188,27 +188,27 @@ impl JobHandle {
 
     /// Reads the job's stored result, if it has one.
     pub async fn outcome(&self) -> Result<JobOutcome, Failure> {
-        let job_state = self.poll().await?;
+        let (job, job_state) = self.poll().await?;
         Ok(match job_state.ending {
-            _ if self.job.plan.continuous.is_some() => JobOutcome::Continuous,
+            _ if job.plan.continuous.is_some() => JobOutcome::Continuous,
             None => JobOutcome::Running,
             Some(Ending::Failed(why)) => JobOutcome::Failed(why),
             Some(Ending::Finished | Ending::Stopped) => {
                 // The coordinator may have died between storing the ending and publishing the output.
                 let saver = Saver { catalog: &self.api.loader.catalog, records: &self.api.records };
-                let publication = output::finalize(saver, self.job.id, &self.job.plan, &job_state).await?;
-                if let (Publication::Taken(why), Some(_)) = (publication, &self.job.plan.change) {
+                let publication = output::finalize(saver, job.id, &job.plan, &job_state).await?;
+                if let (Publication::Taken(why), Some(_)) = (publication, &job.plan.change) {
                     return Ok(JobOutcome::Failed(why));
                 }
-                JobOutcome::Answered(result::load(&self.api.records, &self.job, job_state.epoch).await?)
+                JobOutcome::Answered(result::load(&self.api.records, &job, job_state.epoch).await?)
             }
         })
     }
 
     /// How far the job has got, and where it runs.
     pub async fn progress(&self) -> Result<Progress, Failure> {
-        let job_state = self.poll().await?;
-        Ok(progress::of(&self.job, &job_state, &self.api.membership.members(), &self.api.exchange).await)
+        let (job, job_state) = self.poll().await?;
+        Ok(progress::of(&job, &job_state, &self.api.membership.members(), &self.api.exchange).await)
     }
 
     /// What the job's programs have written to standard error.
@@ -218,15 +218,25 @@ impl JobHandle {
 
     /// Stops the job at its last estimate, and returns once its end is stored. It is safe to repeat.
     pub async fn cancel(&self) -> Result<(), Failure> {
-        self.api.submitter.cancel(self.job.id).await
+        let (submitter, mut next) = (&self.api.submitter, Some(self.job.clone()));
+        while let Some(job) = next {
+            next = submitter.successor(&job, &submitter.cancel(job.id).await?).await?;
+        }
+        Ok(())
     }
 
     /// Reads the job's state for a client, and tells its coordinator that somebody is still watching.
-    async fn poll(&self) -> Result<JobState, Failure> {
-        let job_state = self.api.followers.current_job_state(&self.job).await?;
-        if job_state.ending.is_none() {
-            self.api.exchange.send(job_state.coordinator, encode(&Message::Polled(self.job.id)));
+    /// If the job has outlived its build, this is about the one that has taken its place.
+    async fn poll(&self) -> Result<(Arc<Job>, JobState), Failure> {
+        let mut job = self.job.clone();
+        let mut job_state = self.api.followers.current_job_state(&job).await?;
+        while let Some(successor) = self.api.submitter.successor(&job, &job_state).await? {
+            job_state = self.api.followers.current_job_state(&successor).await?;
+            job = successor;
         }
-        Ok(job_state)
+        if job_state.ending.is_none() {
+            self.api.exchange.send(job_state.coordinator, encode(&Message::Polled(job.id)));
+        }
+        Ok((job, job_state))
     }
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::bail;
 use firstlight_model::Failure;
 use firstlight_model::stored::{FORMAT, OLDEST_FORMAT};
+use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::meta::{MetaStore, Put, Version};
 use firstlight_storage::retry::retry_transient;
 use tokio::time::{Instant, sleep};
@@ -103,4 +104,9 @@ pub(crate) fn outlived_build(planned_by: &str) -> String {
 /// Whether a job's failure, which its state keeps only as text, is that one.
 pub(crate) fn is_outlived_build(failure: &Failure) -> bool {
     matches!(failure, Failure::Permanent(why) if why.starts_with(OUTLIVED_BUILD))
+}
+
+/// Whether a job has ended with that failure.
+pub(crate) fn has_outlived_build(job_state: &JobState) -> bool {
+    matches!(&job_state.ending, Some(Ending::Failed(why)) if why.starts_with(OUTLIVED_BUILD))
 }

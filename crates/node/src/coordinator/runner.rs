@@ -29,6 +29,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::versions::BUILD;
+use crate::cluster::versions::has_outlived_build;
 use crate::cluster::wire::encode;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, short_summary, state_of};
@@ -160,6 +161,10 @@ impl CoordinatorRunner {
         // A spilled result does not fit in an event, and `final` must not be sent before the output is in place.
         if spilled.is_some() || job_state.ending.is_some() && !self.finalize_output(&job, &job_state).await {
             // With no last event, each follower falls back to reading the job state and the result itself.
+            last_event = None;
+        }
+        if has_outlived_build(&job_state) {
+            // Each follower goes on to the job that takes this one's place.
             last_event = None;
         }
         if let Some(Ending::Failed(why)) = job_state.ending

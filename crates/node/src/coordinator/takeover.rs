@@ -14,7 +14,7 @@ use firstlight_storage::meta::Version;
 use firstlight_storage::output::Publication;
 use firstlight_storage::streams::Streams;
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
@@ -26,7 +26,7 @@ use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Hint, HintWatch, JobRecords, Stored};
 use crate::cluster::versions;
-use crate::jobs::job::{Jobs, short_summary};
+use crate::jobs::job::{Job, Jobs, short_summary};
 use crate::jobs::output;
 use crate::jobs::saving::Saver;
 use crate::metrics::Metrics;
@@ -42,6 +42,9 @@ const SWEEP_SPACING: Duration = Duration::from_secs(1);
 /// submit.
 const PLAN_TIMEOUT: TimeDelta = TimeDelta::hours(1);
 
+/// Starts a job again that has outlived its build.
+pub(crate) type StartAgain = Box<dyn Fn(Arc<Job>, JobState) -> BoxFuture<'static, Result<(), Failure>> + Send + Sync>;
+
 /// Finds jobs that have lost their coordinator, and starts one here if this node is the successor.
 pub(crate) struct Takeover {
     pub(crate) membership: Membership,
@@ -54,6 +57,7 @@ pub(crate) struct Takeover {
     pub(crate) cluster_clock: ClusterClock,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) lifecycle: Lifecycle,
+    pub(crate) start_again: StartAgain,
 }
 
 impl Takeover {
@@ -221,7 +225,7 @@ impl Takeover {
         }
         tracing::info!(%job, reason = reason.map(Reason::name), "taking a job over");
         self.metrics.jobs_taken_over.inc();
-        // This build cannot finish another's batch job. The coordinator still starts, in order to store the failure.
+        // This build cannot finish another's batch job. The coordinator only stores the failure, and the clean-up starts it again.
         if is_anothers {
             self.registry.tell(job, CoordinatorInput::Fail(versions::outlived_build(&build)));
         }
@@ -252,6 +256,9 @@ impl Takeover {
                 // This node assembled the output, so it has the mount, and the user has already taken the output away.
                 Publication::NotFound if ended.coordinator == membership.id() && plan.change.is_none() => {}
                 Publication::NotFound | Publication::Taken(_) => "failed".clone_into(&mut summary.state),
+            }
+            if versions::has_outlived_build(ended) {
+                (self.start_again)(self.jobs.share(job, Arc::new(plan.clone())), ended.clone()).await?;
             }
             continuous::release(&self.streams, job, &plan).await?;
             let ended_at = match self.cluster_clock.date().await {

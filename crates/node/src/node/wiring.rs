@@ -125,9 +125,9 @@ impl Wiring {
             .spawn(drain::await_stored_request(self.membership.clone(), self.lifecycle.drain_request.clone()));
         let workers = self.workers();
         let runner = self.coordinator_runner();
-        let takeover = self.takeover(runner.clone());
         let monitor = self.monitor(workers.clone());
         let jobs = self.jobs_api(runner.clone(), workers.clone());
+        let takeover = self.takeover(runner.clone(), jobs.submitter.clone());
         let router = Router {
             submitter: jobs.submitter.clone(),
             workers: workers.clone(),
@@ -225,8 +225,12 @@ impl Wiring {
         })
     }
 
-    fn takeover(&self, runner: Arc<CoordinatorRunner>) -> Arc<Takeover> {
+    fn takeover(&self, runner: Arc<CoordinatorRunner>, submitter: Arc<Submitter>) -> Arc<Takeover> {
         Arc::new(Takeover {
+            start_again: Box::new(move |job, job_state| {
+                let submitter = submitter.clone();
+                Box::pin(async move { submitter.successor(&job, &job_state).await.map(drop) })
+            }),
             membership: self.membership.clone(),
             health: self.health.clone(),
             records: self.records.clone(),
@@ -339,6 +343,7 @@ impl Wiring {
             under_way,
         });
         let followers = Followers {
+            submitter: submitter.clone(),
             catalog: self.catalog.clone(),
             clock: self.clock,
             cluster_clock: self.cluster_clock.clone(),

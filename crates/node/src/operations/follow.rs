@@ -22,6 +22,8 @@ use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use super::restart;
+use super::submit::Submitter;
 use crate::cluster::catalog::{Catalog, Succession};
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
@@ -54,6 +56,7 @@ pub(crate) enum Start {
 /// Serves jobs' events to this node's clients.
 #[derive(Clone)]
 pub(crate) struct Followers {
+    pub(crate) submitter: Arc<Submitter>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) clock: MonotonicClock,
     pub(crate) cluster_clock: ClusterClock,
@@ -211,7 +214,10 @@ impl Follower {
                 output::record_published(records, cluster_clock, membership, &self.job, &job_state).await;
             }
             match &job_state.ending {
-                Some(Ending::Failed(why)) => return Err(Failure::Permanent(why.clone())),
+                Some(Ending::Failed(why)) => {
+                    let last_event = Box::pin(self.last_event_of_successor(&job_state)).await?;
+                    return last_event.ok_or_else(|| Failure::Permanent(why.clone()));
+                }
                 Some(_) => {
                     return retry_transient(|| result::load(&self.node.records, &self.job, job_state.epoch)).await;
                 }
@@ -238,6 +244,19 @@ impl Follower {
             }
             (job_state, relay) = self.on_feed_lost().await?;
         }
+    }
+
+    /// If the job has only outlived its build, the last event of the job that takes its place. That one's estimates are left
+    /// out, since they start again from nothing.
+    async fn last_event_of_successor(&self, ended: &JobState) -> Result<Option<Delivery>, Failure> {
+        let Some(successor) = self.node.submitter.successor(&self.job, ended).await? else { return Ok(None) };
+        self.send(restart::status(&successor)).await;
+        let start = Start::After(0, Box::new(self.node.current_job_state(&successor).await?));
+        let (mut events, mut last) = (self.node.follow(successor.clone(), start), None);
+        while let Some(event) = events.recv().await {
+            last = Some(event);
+        }
+        restart::as_last_event(last, &self.job, ended, &successor)
     }
 
     /// Reads the job state, to learn which coordinator to ask next, and through which other node if any. Fails if this

@@ -10,6 +10,7 @@
 //! | `spreading` | passes a busy node's submits on to other nodes |
 //! | `submit` | stores a plan exactly once and starts its coordinator; cancels a job |
 //! | `follow` | streams a job's events to one client, across changes of coordinator |
+//! | `restart` | starts a job again that has outlived its build |
 //! | `samples` | starts the jobs that build tables' samples, and attaches what they write |
 //! | `build_retries` | decides when a failed build of a sample is tried again |
 //! | `listing` | lists jobs, a page at a time |
@@ -25,6 +26,7 @@ pub(crate) mod listing;
 pub(crate) mod monitor;
 pub(crate) mod planning;
 pub(crate) mod planning_turns;
+mod restart;
 pub(crate) mod samples;
 pub(crate) mod spreading;
 mod statements;

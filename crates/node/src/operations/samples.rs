@@ -237,7 +237,7 @@ impl SampleKeeper {
         let Some(job_state) = self.records.job_state(job).await? else {
             return match self.records.plan(job).await? {
                 // The submit may have died between its writes.
-                Some(plan) => self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running(None)),
+                Some(plan) => self.submitter.submit_planned(job, plan, &[]).await.map(|()| BuildPhase::Running(None)),
                 None if self.records.is_collected(job).await? => self.start_again(job, table).await,
                 None => Ok(BuildPhase::Queued),
             };
@@ -265,7 +265,7 @@ impl SampleKeeper {
         let pilot = sample_plan::pilot(&input, table.sample.design.clone()).await?;
         let plan =
             sample_plan::plan(&table.name, input, table.sample.design.clone(), &pilot, &self.membership.members());
-        self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running(None))
+        self.submitter.submit_planned(job, plan, &[]).await.map(|()| BuildPhase::Running(None))
     }
 
     async fn attach(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use firstlight_model::api::Submission;
 use firstlight_model::{Failure, JobId, NodeId, Plan};
+use firstlight_protocol::JobState;
 use firstlight_sql::Planned;
 use firstlight_transport::Exchange;
 use futures::future::join;
@@ -197,9 +198,9 @@ impl Submitter {
     }
 
     /// Starts a job that the cluster has planned for itself, unless there is one with this id already.
-    pub(super) async fn submit_planned(&self, id: JobId, plan: Plan) -> Result<(), Failure> {
+    pub(super) async fn submit_planned(&self, id: JobId, plan: Plan, schema: &[u8]) -> Result<(), Failure> {
         let claim = Claim::new(&self.coordinators, id);
-        if self.store(id, &plan, RequestDigest::default(), &[]).await? {
+        if self.store(id, &plan, RequestDigest::default(), schema).await? {
             self.metrics.jobs_submitted.inc();
             if let Some(claim) = claim {
                 self.runner.start(claim, self.jobs.share(id, Arc::new(plan)));
@@ -208,15 +209,15 @@ impl Submitter {
         Ok(())
     }
 
-    /// Stores a request to cancel the job, and returns once the job's end is stored too. The job must exist.
-    pub(crate) async fn cancel(&self, job: JobId) -> Result<(), Failure> {
+    /// Stores a request to cancel the job, and returns the stored state that ends it. The job must exist.
+    pub(crate) async fn cancel(&self, job: JobId) -> Result<JobState, Failure> {
         let deadline = Instant::now() + CANCEL_TIMEOUT;
         let mut pause = CANCEL_POLL_MIN;
         let (message, mut told) = (encode(&Message::Cancel(job)), HashSet::new());
         retry_briefly(|| self.records.store_halt(Halt::Cancelled(job), "a client cancelled it")).await?;
         while Instant::now() < deadline {
             match self.records.job_state(job).await?.map(|stored| stored.value) {
-                Some(job_state) if job_state.ending.is_some() => return Ok(()),
+                Some(job_state) if job_state.ending.is_some() => return Ok(job_state),
                 // The coordinator looks for the stored request now and then, but a message is quicker.
                 Some(job_state) => {
                     self.exchange.send(job_state.coordinator, message.clone());

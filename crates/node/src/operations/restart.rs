@@ -1,0 +1,160 @@
+//! Starts a batch job again once the build that planned it has no node left.
+//!
+//! Another build cannot trust the plan, so the job ends as failed, and its request is planned anew as its *successor*. Clients of
+//! the job are given the successor's progress and last answer.
+//!
+//! Invariant: a job has at most one successor, since that one's id follows from its own plan. Any node may start it, but only
+//! while the job has its hint, and the hint is not removed before one has tried.
+
+use std::sync::Arc;
+
+use firstlight_model::api::{Answer, Event, StopReason, Submission};
+use firstlight_model::saved::Session;
+use firstlight_model::{Failure, JobId, Plan, Work, mix};
+use firstlight_protocol::JobState;
+use firstlight_sql::Planned;
+
+use super::submit::Submitter;
+use crate::cluster::versions::has_outlived_build;
+use crate::jobs::event::{Delivery, EncodedEvent};
+use crate::jobs::job::{Job, coverage};
+use crate::jobs::{answer_schema, output};
+
+impl Submitter {
+    /// The job that takes the place of one which has outlived its build, if it has. This starts it if need be.
+    pub(crate) async fn successor(&self, job: &Job, job_state: &JobState) -> Result<Option<Arc<Job>>, Failure> {
+        if !has_outlived_build(job_state) {
+            return Ok(None);
+        }
+        let id = JobId(mix(job.id.0, job.plan.nonce));
+        if self.records.hint_of(job.id).await?.is_some() {
+            match self.records.plan_without_text(id).await? {
+                None if self.records.is_cancelled(job.id).await? => {}
+                None => Box::pin(self.start_again(job, id)).await?,
+                // An earlier try may have died before it wrote the hint by which other nodes find the successor.
+                Some(_) if self.records.job_state(id).await?.is_none() => {
+                    self.records.hint(id, None, self.membership.id()).await?;
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(self.records.plan(id).await?.map(|plan| self.jobs.share(id, Arc::new(plan))))
+    }
+
+    async fn start_again(&self, job: &Job, id: JobId) -> Result<(), Failure> {
+        let Planned { plan, answer_schema, .. } = match self.plan_again(&job.plan, id).await {
+            Ok(Some(planned)) => planned,
+            Ok(None) => return Ok(()),
+            Err(failure) if failure.is_retryable() => return Err(failure),
+            Err(failure) => {
+                tracing::warn!(job = %job.id, %failure, "a job has outlived its build, and cannot start again");
+                return Ok(());
+            }
+        };
+        self.runner.catalog.copy_pinned_indexes(&plan).await;
+        let schema = answer_schema::encode(&plan, answer_schema.as_ref());
+        self.submit_planned(id, plan.clone(), &schema).await?;
+        if self.records.plan_without_text(id).await?.is_some_and(|stored| stored.nonce == plan.nonce) {
+            tracing::info!(job = %job.id, successor = %id, "a job has outlived its build, and starts again");
+        } else {
+            output::discard(&plan).await;
+        }
+        // A cancel that came meanwhile has found no successor.
+        if self.records.is_cancelled(job.id).await? {
+            self.cancel(id).await?;
+        }
+        Ok(())
+    }
+
+    /// This build's plan for the same request, with its output prepared. `None` if only its client can ask for that.
+    async fn plan_again(&self, former: &Plan, id: JobId) -> Result<Option<Planned>, Failure> {
+        let Some(submission) = submission_of(former) else { return Ok(None) };
+        let mut planned = Box::pin(self.planner.plan(id, &former.user, submission)).await?;
+        if matches!(former.work, Work::Program(_)) {
+            // Its files are in the shared store already.
+            planned.plan.work = former.work.clone();
+        }
+        if !self.means_the_same(former, &planned.plan).await? {
+            return Ok(None);
+        }
+        self.outputs.prepare(id, &planned.plan).await.map(|()| Some(planned))
+    }
+
+    /// A name may have meant a temporary relation of a session that is gone. So views and saved tables must be just as they
+    /// were, and only added tables and streams may have moved on.
+    async fn means_the_same(&self, former: &Plan, plan: &Plan) -> Result<bool, Failure> {
+        let stream_of =
+            async |version| Ok::<_, Failure>(self.runner.catalog.table_snapshot(version).await?.map(|it| it.stream()));
+        for before in former.tables().filter(|_| matches!(former.work, Work::Sql(_))) {
+            let Some(now) = plan.tables().find(|now| now.name == before.name) else { return Ok(false) };
+            let is_added = |plan: &Plan| plan.freshness.contains_key(&before.name);
+            if now.version != before.version && !(is_added(former) && is_added(plan)) {
+                let stream = stream_of(before.version).await?;
+                if stream.is_none() || stream != stream_of(now.version).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(plan.work == former.work)
+    }
+}
+
+/// The request that `plan` was made for. A receipt describes one plan, a session's change needs its session, and a sample's
+/// keeper starts its own builds again.
+fn submission_of(plan: &Plan) -> Option<Submission> {
+    let mut submission = Submission { options: plan.options.clone(), ..Submission::default() };
+    match &plan.work {
+        Work::Sql(sql) => submission.sql = Some(plan.statement.as_ref().unwrap_or(sql).clone()),
+        Work::Program(program) => submission.program = Some((**program).clone()),
+        _ => return None,
+    }
+    if let Some(change) = &plan.change {
+        if !(change.temporary.is_empty() && change.uncommitted.is_empty()) {
+            return None;
+        }
+        submission.session = Session { is_administrator: change.is_administrator, ..Session::default() };
+        // A saved table's folder is the planner's choice.
+        submission.options.output = None;
+    }
+    Some(submission).filter(|_| !plan.options.receipt)
+}
+
+fn notice(successor: &Job) -> String {
+    format!(
+        "the nodes' build changed under the job, so it started again as job {}, on its tables as they were then",
+        successor.id
+    )
+}
+
+/// Tells a job's client that it is waiting for the `successor`.
+pub(super) fn status(successor: &Job) -> EncodedEvent {
+    EncodedEvent::new(Event::Status { state: "waiting".to_owned(), message: notice(successor), place: None })
+}
+
+/// Makes the `last` of a successor's events fit to follow those of `job`, which has `ended`. `None` if it is an estimate that
+/// is within the error, and yet has less coverage than the client may have seen.
+pub(super) fn as_last_event(
+    last: Option<Delivery>,
+    job: &Job,
+    ended: &JobState,
+    successor: &Job,
+) -> Result<Option<Delivery>, Failure> {
+    let broken_off = || Failure::Transient(format!("the events of job {} broke off", successor.id));
+    let Delivery { event, more_rows } = last.ok_or_else(broken_off)?;
+    let follow_on = |mut answer: Answer<_>| {
+        answer.seq += ended.commit.seq + 1;
+        answer.warnings.push(notice(successor));
+        answer
+    };
+    let event = match event.decode()? {
+        Event::Final(answer) => Event::Final(follow_on(answer)),
+        Event::Stopped(answer) if answer.coverage >= coverage(&job.plan, &ended.commit) => {
+            Event::Stopped(follow_on(answer))
+        }
+        Event::Stopped(Answer { reason: Some(StopReason::UntilError), .. }) => return Ok(None),
+        Event::Stopped(_) => Event::error(format!("{}. It was then cancelled", notice(successor))),
+        error @ Event::Error { .. } => error,
+        _ => return Err(broken_off()),
+    };
+    Ok(Some(Delivery { event: EncodedEvent::new(event), more_rows }))
+}
