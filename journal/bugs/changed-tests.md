@@ -150,7 +150,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_misleading_estimates.py::test_an_estimate_beside_a_value_so_far_may_stop_but_is_not_counted_as_usable`: its `max(kg)` now has [a narrow, certain interval](../173-what-has-no-interval-yet.md), and is usable. Two maxima that have none take its place, with the old expectation. The audit's check that a job stops only when tight passes over values so far, which had no intervals before. Second reader, by reading: as strict, since those columns had no intervals to check before.
 - `tests/streams/test_held_up_senders.py`: the tests of a batch that is still arriving and of refusals after a freeze now ask for an `idle` of 5 s, which was the default. With [the new default](../105-a-pause-is-not-an-end.md), the first waited in vain for the clock, and neither could have made a record late. So does `tests/api/test_python.py::test_windows_are_followed_and_resumed`, which reads the last window of a load. `tests/streams/test_senders.py::test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream` sends only bad lines, so it now demands [exit code 1 and its message](clients-send-of-only-rejected-lines-succeeds.md). Second reader, by reading: as strict. The `idle` restores the conditions that the tests had, and the sender must still account for all 12,000 lines.
 - `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`: its shell ends its child by SIGTERM, since [a SIGKILL there now fails the attempt](programs-killed-pipeline-member.md). Its Python mapper still sends SIGKILL, to a process and to a group. Second reader, by reading: as strict. The same system call must reach a child, and its exit status is still checked.
-- `tests/faults/test_upgrades.py::test_a_stopped_cluster_opens_whole` demanded that a CSV table's old sample serve at once, but [such a table is sampled again](../101-values-as-people-write-them.md), so it passed only if that build won a race with the next query. It now demands the exact answer at once, then waits for a build that nobody asked for, and demands the old summary in every field but the build's id, and that the sample is used. The Parquet table's old sample must still serve with no wait. Second reader, by reading and running it: reversed by decision. It no longer demands that the CSV table's sample serve at once, but every old field except the id, the exact answer and the use of the sample are still demanded, and so is a new build.
+- `tests/faults/test_upgrades.py::test_a_stopped_cluster_of_format_4_opens_whole` demanded that a CSV table's old sample serve at once, but [such a table is sampled again](../101-values-as-people-write-them.md), so it passed only if that build won a race with the next query. It now demands the exact answer at once, then waits for a build that nobody asked for, and demands the old summary in every field but the build's id, and that the sample is used. The Parquet table's old sample must still serve with no wait. Second reader, by reading and running it: reversed by decision. It no longer demands that the CSV table's sample serve at once, but every old field except the id, the exact answer and the use of the sample are still demanded, and so is a new build.
 - `tests/faults/test_lost_sample_index.py` and `tests/api/test_stored_answers.py` ask for `--sample 1/9` in their setup, which is the default that they had, since adding a table again now keeps `--sample off`. The stream's test of an absent link in `test_failed_stats.py` loses its mark. The mark in `test_moved_cluster.py` matches the missing file, and not the advice to add a table of windows again. Second reader, by reading: as strict. 1/9 is the default for tables of that size, and the lost mark makes its test stricter. The moved cluster's test has the same steps and expected rows, and its mark matches the new message. None was run on a build that has that message.
 - `crates/node/src/scheduler/run_queue/tests.rs` went with [the policy that it described](../130-scheduling.md). `crates/protocol/src/scheduling/tests.rs` demands the new policy's shares and orders. Three rules have no successor: a brief build's larger share, the scaling of a cheap refresh by the node's slowdown, and the short queries' quarter. The tests of `scheduler/pool.rs` set up their jobs in the new terms. Second reader, by reading: reversed by decision, and the new tests demand exact shares. Two more rules went: users no longer share a node's finishing time equally (they share the places instead), and a long job beside shorter ones may now be queued. The pool's tests are as strict.
 - `test_a_large_distinct_count_gives_up_its_thread`, `test_a_query_that_fits_a_node_alone_does_not_fail_beside_others` and the 80 analysts of `test_deadlines.py` lose their marks, and nothing else. Second reader, by reading: stricter, with the same limits and loads. The 80 analysts' bug [is still open](jobs-answers-are-late-under-80-analysts.md), so that test can fail on a slow machine.

@@ -28,7 +28,7 @@ from support.s3 import S3, running_s3
 from support.scans import answer, create, deliver, tabled, windows
 from support.streams import scan
 
-ROWS, FIRST_S, TABLED, LOGGED = 6000, 1_700_000_000, 75, 85
+ROWS, FIRST_S, TABLED, LOGGED, SENT = 6000, 1_700_000_000, 75, 85, 130
 SAMPLED = ("parquet_parcels", "csv_parcels", "scans")
 TOTALS = "SELECT count(*) AS n, sum(kg) AS kg FROM {}"
 #: Its text is too long for the metadata store, and so is its answer.
@@ -47,6 +47,11 @@ def send(api: Api, numbers: range) -> None:
         deliver(api, [scan(number, FIRST_S + number)], str(number))
 
 
+def send_the_rest(api: Api) -> None:
+    send(api, range(LOGGED, SENT))
+    wait_until(lambda: tabled(api) == SENT + 1, "the records are in the table")
+
+
 @contextmanager
 def cluster_in(folder: Path) -> Iterator[tuple[Nodes, S3]]:
     with running_s3(folder / "s3") as s3, Nodes(folder, store=f"{s3.url}/kept/store", retention="100years") as nodes:
@@ -55,13 +60,13 @@ def cluster_in(folder: Path) -> Iterator[tuple[Nodes, S3]]:
 
 
 @contextmanager
-def unpacked(commit: str, folder: Path) -> Iterator[tuple[Nodes, dict]]:
+def unpacked(commit: str, folder: Path) -> Iterator[tuple[Nodes, S3, dict]]:
     """The stopped cluster, and what its own build told clients."""
     shutil.unpack_archive(archive_of(commit), folder)
     with cluster_in(folder) as (nodes, s3):
         for file in filter(Path.is_file, (folder / "kept").rglob("*")):
             s3.write(str(file.relative_to(folder)), file.read_bytes())
-        yield nodes, json.loads((folder / "told.json").read_text())
+        yield nodes, s3, json.loads((folder / "told.json").read_text())
 
 
 def add_tables(api: Api, s3: S3) -> None:
@@ -125,17 +130,26 @@ def fill(api: Api, s3: S3) -> dict:
     return told
 
 
-def make_archive(binary: Path, commit: str, folder: Path) -> None:
-    with cluster_in(folder) as (nodes, s3):
-        nodes.firstlight = replace(nodes.firstlight, path=binary)
-        (folder / "told.json").write_text(json.dumps(fill(nodes.start("a"), s3)))
-        nodes.stop("a")
-        for path in s3.list("kept"):
-            (folder / "kept" / path).parent.mkdir(parents=True, exist_ok=True)
-            (folder / "kept" / path).write_bytes(s3.read(f"kept/{path}"))
+def copy_objects(s3: S3, folder: Path) -> None:
+    for path in s3.list("kept"):
+        (folder / "kept" / path).parent.mkdir(parents=True, exist_ok=True)
+        (folder / "kept" / path).write_bytes(s3.read(f"kept/{path}"))
+
+
+def pack(commit: str, folder: Path, told: dict) -> None:
+    (folder / "told.json").write_text(json.dumps(told))
     with tarfile.open(archive_of(commit), "w:xz") as archive:
         for name in ("shared", "kept", "told.json"):
             archive.add(folder / name, name)
+
+
+def make_archive(binary: Path, commit: str, folder: Path) -> None:
+    with cluster_in(folder) as (nodes, s3):
+        nodes.firstlight = replace(nodes.firstlight, path=binary)
+        told = fill(nodes.start("a"), s3)
+        nodes.stop("a")
+        copy_objects(s3, folder)
+    pack(commit, folder, told)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """All that a release stored opens whole under this build, also if the upgrade is killed.
 
-`stopped_cluster.py` made the archives. `test_handover.py` has the cluster of the release before the first of them.
+`stopped_cluster.py` made the archive of format 4, and `stopped_format_5.py` that of format 5. `test_handover.py` has
+the cluster of the release before those.
 """
 
 import subprocess
@@ -11,15 +12,14 @@ from pathlib import Path
 
 import pytest
 
-from faults.stopped_cluster import FIRST_S, LOGGED, ROWS, TOTALS, TUMBLE, send, unpacked
+from faults import stopped_format_5
+from faults.stopped_cluster import FIRST_S, LOGGED, ROWS, SENT, TOTALS, TUMBLE, send_the_rest, unpacked
 from support.api import Api, RefusedError
 from support.etcd import running_etcd
 from support.machines import Nodes
 from support.processes import wait_until
 from support.scans import answer, deliver, tabled, windows
 from support.streams import scan
-
-COMMITS = ["0d75ffb4"]
 
 
 def stored_format(folder: Path) -> set[str]:
@@ -55,13 +55,14 @@ def check_sampled_again(api: Api, before: dict) -> None:
     assert_has_all_of(now, before | {"sample": before["sample"] | {"job": now["sample"]["job"]}})
 
 
-def check_tables(api: Api, told: dict) -> None:
-    added = {table["name"]: table for table in told["tables"] if not table["name"].startswith("scans")}
-    for name in added.keys() - {"csv_parcels"}:
+def check_tables(api: Api, told: dict, sampled_again: str | None) -> None:
+    added = {table["name"]: table for table in told["tables"] if not table["name"].startswith(("scans", "pings"))}
+    for name in added.keys() - {sampled_again}:
+        (added[name].get("source") or {}).pop("as_of", None)
         assert_has_all_of(api.json("GET", f"/v1/tables/{name}"), added[name])
     for name in ("parquet_parcels", "csv_parcels"):
         assert answer(api, TOTALS.format(name)) == [{"n": ROWS, "kg": sum(n * n % 31 for n in range(ROWS))}]
-        if name == "csv_parcels":
+        if name == sampled_again:
             check_sampled_again(api, added[name])
         started, *_, final = api.run(f"SELECT sum(id) FROM {name}", receipt=True)
         assert final["type"] == "final"
@@ -89,12 +90,10 @@ def check_ended_jobs(api: Api, told: dict) -> None:
     assert_has_all_of(next(api.watch(jobs["receipt"]))["plan"], told["plan"])
 
 
-def check_stream(api: Api, told: dict) -> None:
-    total = 130
-    send(api, range(LOGGED, total))
-    wait_until(lambda: tabled(api) == total + 1, "the records are in the table")
+def check_stream(api: Api, told: dict, time_as_text: str) -> None:
+    send_the_rest(api)
     found = answer(api, "SELECT id, _timing FROM scans ORDER BY id")
-    assert found == [{"id": number, "_timing": "on_time"} for number in range(total)]
+    assert found == [{"id": number, "_timing": "on_time"} for number in range(SENT)]
     assert answer(api, "SELECT count(*) AS n FROM scans_rejected") == [{"n": 1}]
 
     tens = [range(first, first + 10) for first in range(0, 100, 10)]
@@ -106,26 +105,41 @@ def check_stream(api: Api, told: dict) -> None:
     assert answer(api, "SELECT n, ids, doors FROM busy WHERE window_seq <= 10 ORDER BY window_seq") == expected
 
     # A stored query keeps its meaning, also in the windows that this build closes.
-    stamps = [datetime.fromtimestamp(FIRST_S + ids[0], UTC).strftime("%Y-%m-%dT%H:%M:%S") for ids in tens]
+    stamps = [datetime.fromtimestamp(FIRST_S + ids[0], UTC).strftime(time_as_text) for ids in tens]
     published, error = windows(api, "stamps", len(stamps), 120)
     assert (error, [window["rows"] for window in published]) == (None, [[{"stamp": it, "n": 1}] for it in stamps])
 
 
+def assert_nothing_is_unreadable(log: Path) -> None:
+    assert not [line for line in log.read_text().splitlines() if "cannot decode" in line or "damaged" in line]
+
+
 @pytest.mark.parametrize("is_killed", [False, True], ids=["undisturbed", "killed"])
-@pytest.mark.parametrize("commit", COMMITS)
-def test_a_stopped_cluster_opens_whole(tmp_path, commit, is_killed):
-    with unpacked(commit, tmp_path) as (nodes, told):
+def test_a_stopped_cluster_of_format_4_opens_whole(tmp_path, is_killed):
+    with unpacked("0d75ffb4", tmp_path) as (nodes, _, told):
         if is_killed:
             kill_once_it_has_raised_the_format(nodes)
         api = nodes.start("a")
-        for check in (check_tables, check_tokens, check_ended_jobs, check_stream):
-            check(api, told)
-        log = (tmp_path / "a.log").read_text()
-        assert not [line for line in log.splitlines() if "cannot decode" in line or "damaged" in line]
+        check_tables(api, told, sampled_again="csv_parcels")
+        check_tokens(api, told)
+        check_ended_jobs(api, told)
+        check_stream(api, told, time_as_text="%Y-%m-%dT%H:%M:%S")
+        assert_nothing_is_unreadable(tmp_path / "a.log")
+
+
+def test_a_stopped_cluster_of_format_5_opens_whole(tmp_path):
+    with stopped_format_5.sinks_webhook() as webhook, unpacked("a54b7bf1", tmp_path) as (nodes, s3, told):
+        api = nodes.start("a")
+        check_tables(api, told, sampled_again=None)
+        check_tokens(api, told)
+        check_ended_jobs(api, told)
+        check_stream(api, told, time_as_text="%Y-%m-%d %H:%M:%S")
+        assert_has_all_of(stopped_format_5.carry_on(api, s3, webhook), told["carried on"])
+        assert_nothing_is_unreadable(tmp_path / "a.log")
 
 
 def test_a_stream_whose_files_and_log_lack_the_column_of_unknown_keys_gains_it(tmp_path):
-    with unpacked("0d75ffb4", tmp_path) as (nodes, _):
+    with unpacked("0d75ffb4", tmp_path) as (nodes, *_):
         api, later = nodes.start("a"), range(LOGGED, 130)
         for number in later:
             deliver(api, [scan(number, FIRST_S + number) | {"bay": number}], str(number))
