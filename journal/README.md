@@ -127,6 +127,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 280 [Alerts that fire: empty windows, earlier windows and local days](280-alerts.md)
 - 281 [Sinks are readers with a cursor](281-sinks.md)
 - 282 [Two builds in one cluster, and never in one job](282-rolling-upgrades.md)
+- 312 [A job that outlives its build has a successor](312-starting-a-job-again.md)
+- 313 [Retention counts only time that was seen to pass](313-retention-by-witnessed-time.md)
 
 ## Stores and operations
 

@@ -153,7 +153,7 @@ def main() -> None:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         # As three processes among hundreds, the members would not get their shares.
         with pinned_to(etcd_cores):
-            etcd = stack.enter_context(running_etcd(scratch / "etcd", size=3))
+            etcd = stack.enter_context(running_etcd(scratch / "etcd", size=3, own_sessions=True))
         with pinned_to(os.sched_getaffinity(0) - etcd_cores):
             cluster = stack.enter_context(running_cluster(firstlight, scratch, etcd=etcd.endpoints, **sizes))
         meter = Meter(etcd, sent)

@@ -74,7 +74,8 @@ class Etcd:
 
 
 @contextmanager
-def running_etcd(folder: Path, size: int = 1, host: str = "127.0.0.1") -> Iterator[Etcd]:
+def running_etcd(folder: Path, size: int = 1, host: str = "127.0.0.1", own_sessions: bool = False) -> Iterator[Etcd]:
+    """Linux shares processor time among sessions, and each node has its own. `own_sessions` gives each member one."""
     folder.mkdir(parents=True, exist_ok=True)
     urls = [f"http://{host}:{port}" for port in free_ports(2 * size)]
     client_urls, peer_urls = urls[:size], urls[size:]
@@ -88,7 +89,8 @@ def running_etcd(folder: Path, size: int = 1, host: str = "127.0.0.1") -> Iterat
             command += ["--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url]
             log = folder / f"{name}.log"
             with log.open("ab") as output:
-                members.append(Member(client_url, subprocess.Popen(command, stdout=output, stderr=output), log))
+                process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=own_sessions)
+            members.append(Member(client_url, process, log))
         wait_until(lambda: all(member.is_healthy() for member in members), "etcd is healthy")
         yield Etcd(members)
     finally:

@@ -56,7 +56,7 @@ impl Latency {
 
     /// How long etcd may go without a request while it has a watch. It is longer than the time between a lease's renewals.
     pub fn probe_period(&self) -> Duration {
-        5 * self.hedge_delay()
+        self.hedge_delay() * if self.hedge_delay() == HEDGE_DELAY_MIN { 5 } else { 10 }
     }
 
     /// How long one member has to show that it still answers.
@@ -89,7 +89,7 @@ mod tests {
         assert!(latency.slow_at.is_some());
 
         run(&mut latency, 6, 1, 2000);
-        assert_eq!((latency.hedge_delay(), latency.probe_period()), (HEDGE_DELAY_MAX, Duration::from_secs(5)));
+        assert_eq!((latency.hedge_delay(), latency.probe_period()), (HEDGE_DELAY_MAX, Duration::from_secs(10)));
         assert_eq!([0, 1, 9].map(|errors| latency.retry_pause(errors).as_millis()), [200, 400, 1000]);
 
         run(&mut latency, 20, 1, 5);
