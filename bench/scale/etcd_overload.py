@@ -1,6 +1,6 @@
 """What many small nodes and a stream ask of etcd, and whether they let it recover from an overload.
 
-Each of etcd's three members is held to a share of one core by being stopped and woken. For a while that share is cut. The
+Each of etcd's three members is held to a share of one core by being stopped and woken. For 15 s that is cut. The
 stream has small batches, since etcd's work depends only on their number. Every record and window is checked at the end.
 """
 

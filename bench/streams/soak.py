@@ -1,6 +1,6 @@
 """A million scans a second go through Kafka, while 80 analysts query the stream's table.
 
-It reports the nodes' memory, the windows' delays, and the analysts' waits for a usable estimate. Every window is checked
+It reports the nodes' memory, the windows' delays, and the waits for a usable estimate. Every window is checked
 against the senders' own record, and so is the table, every few seconds. A retention bounds the disk.
 """
 
