@@ -13,7 +13,7 @@ use firstlight_model::Failure;
 use super::arrays::prefetch_first_rows;
 use super::buckets::Buckets;
 use super::error::failure;
-use super::radix::counts_to_starts;
+use super::radix::positions_by_group;
 use super::scatter::count_by_group;
 use crate::error::Result;
 
@@ -76,15 +76,7 @@ impl Alignment {
     /// Each group's sources, in rising order.
     pub fn sources(&self) -> impl ExactSizeIterator<Item = &[u32]> {
         let SourcesByGroup { sources, starts } = self.by_group.get_or_init(|| {
-            // A counting sort. Each group's cursor ends where the next group starts.
-            let (mut sources, mut starts) = (vec![0; self.targets.len()], vec![0; self.groups() + 1]);
-            let cursors = &mut starts[1..];
-            self.targets.iter().for_each(|&group| cursors[group as usize] += 1);
-            counts_to_starts(cursors);
-            for (&group, source) in self.targets.iter().zip(0..) {
-                sources[cursors[group as usize] as usize] = source;
-                cursors[group as usize] += 1;
-            }
+            let (sources, starts) = positions_by_group(&self.targets, self.groups());
             SourcesByGroup { sources, starts }
         });
         starts.windows(2).map(|span| &sources[span[0] as usize..span[1] as usize])

@@ -9,11 +9,13 @@ use firstlight_model::{BlockId, Failure};
 
 use super::alignment::Alignment;
 use super::column::Column;
+use super::combining::ROWS_AT_ONCE_MAX;
 use super::grouping::Groups;
 use super::retiring::RetiredRows;
+use super::sparse::SampledRows;
 use super::state::GroupedRows;
 use super::{Aggregation, Observe, arrange_keys, hash};
-use crate::budget::reserve_if_large;
+use crate::budget::{self, reserve_if_large};
 use crate::error::Result;
 use crate::page::Page;
 
@@ -28,7 +30,10 @@ const ALIGNMENT_BYTES: usize = 28;
 #[derive(Debug)]
 pub struct Grouper<'a> {
     aggregation: &'a Aggregation,
+    may_be_sparse: bool,
     rows: usize,
+    /// The rows of each batch.
+    lengths: Vec<usize>,
     keys: Vec<Vec<ArrayRef>>,
     arguments: Vec<Vec<ArrayRef>>,
     filters: Vec<Vec<BooleanArray>>,
@@ -41,12 +46,14 @@ pub struct Grouper<'a> {
 }
 
 impl<'a> Grouper<'a> {
-    pub(super) fn new(aggregation: &'a Aggregation) -> Self {
+    pub(super) fn new(aggregation: &'a Aggregation, may_be_sparse: bool) -> Self {
         Grouper {
             aggregation,
+            may_be_sparse,
             rows: 0,
+            lengths: Vec::new(),
             keys: vec![Vec::new(); aggregation.keys.len()],
-            arguments: vec![Vec::new(); aggregation.layout.arguments],
+            arguments: vec![Vec::new(); aggregation.layout.argument_types.len()],
             filters: vec![Vec::new(); aggregation.layout.filters],
             units: Vec::new(),
             retired: Vec::new(),
@@ -77,6 +84,7 @@ impl<'a> Grouper<'a> {
             )));
         }
         if rows > 0 {
+            self.lengths.push(rows);
             self.keys.iter_mut().zip(keys).for_each(|(held, batch)| held.push(batch.clone()));
             self.arguments.iter_mut().zip(arguments).for_each(|(held, batch)| held.push(batch.clone()));
             self.filters.iter_mut().zip(filters).for_each(|(held, batch)| held.push(batch.clone()));
@@ -105,12 +113,42 @@ impl<'a> Grouper<'a> {
     }
 
     /// Makes the chunk's page, with any kind of observation.
-    pub fn finish_observing(self, observe: Option<Observe>) -> Result<Page> {
+    pub fn finish_observing(mut self, observe: Option<Observe>) -> Result<Page> {
+        // A join can make a chunk of any size, and grouping all of it at once would keep the thread for seconds.
+        let (aggregation, mut pages) = (self.aggregation, Vec::new());
+        while self.rows > ROWS_AT_ONCE_MAX {
+            pages.push(self.split_off(ROWS_AT_ONCE_MAX / 2).into_page(observe)?);
+            budget::check()?;
+        }
+        pages.push(self.into_page(observe)?);
+        aggregation.combine(&pages)
+    }
+
+    /// Takes the last batches, as few as have so many rows.
+    fn split_off(&mut self, rows_min: usize) -> Grouper<'a> {
+        let (mut kept, mut rows) = (self.lengths.len(), 0);
+        while rows < rows_min {
+            kept -= 1;
+            rows += self.lengths[kept];
+        }
+        self.rows -= rows;
+        Grouper {
+            rows,
+            lengths: self.lengths.split_off(kept),
+            keys: self.keys.iter_mut().map(|batches| batches.split_off(kept)).collect(),
+            arguments: self.arguments.iter_mut().map(|batches| batches.split_off(kept)).collect(),
+            filters: self.filters.iter_mut().map(|batches| batches.split_off(kept)).collect(),
+            units: self.units.split_off(self.rows.min(self.units.len())),
+            retired: self.retired.split_off(kept.min(self.retired.len())),
+            ..*self
+        }
+    }
+
+    fn into_page(self, observe: Option<Observe>) -> Result<Page> {
         let aggregation = self.aggregation;
         if self.rows == 0 {
             return aggregation.combine(&[]);
         }
-        // A join can make a chunk of any size.
         reserve_if_large(self.rows * (size_of::<u32>() + KEY_BYTES * self.keys.len()))?;
         let keys = aggregation.keys.iter().zip(self.keys);
         let keys =
@@ -133,6 +171,13 @@ impl<'a> Grouper<'a> {
             None => alignment.into_targets_and_sizes(),
         };
 
+        if self.may_be_sparse {
+            let (arguments, filters) = (&self.arguments[..], &self.filters[..]);
+            let rows = SampledRows { groups: sizes.len(), group_of_row: &group_of_row, arguments, filters };
+            if let Some(page) = aggregation.sparse_page(&columns, &rows, observe, &self.units)? {
+                return Ok(page);
+            }
+        }
         let (groups, all) = (sizes.len(), (&mut group_of_row[..], &mut sizes));
         let has_retired = self.retired.iter().any(BooleanBuffer::has_true);
         let retired = has_retired.then(|| RetiredRows::split_off(&self.retired, all, &self.arguments, &self.filters));

@@ -4,16 +4,36 @@
 //! word, sign-extended; or the XXH3-64 of its stored bytes; or [`NULL_DIGEST`]. The hash is the state's top 32 bits.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{Int32Type, Int64Type};
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use firstlight_model::mix;
 use firstlight_storage::simd;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::column::for_each_null;
 use super::encoding::widen;
+use crate::page::Page;
 
 /// "NULL key", in ASCII.
 const NULL_DIGEST: u64 = 0x4e55_4c4c_206b_6579;
+
+/// The name of a page's first column, and how those of its keys start.
+pub(crate) const HASH_FIELD: &str = "hash";
+pub(super) const KEY_FIELD: &str = "key";
+
+/// The columns that are named as the keys of an aggregation's page are. Any other page has none.
+pub(crate) fn key_columns(page: &Page) -> &[ArrayRef] {
+    let fields = page.batch().schema_ref().fields();
+    let is_ours = fields[0].name() == HASH_FIELD && !fields[0].is_nullable();
+    let keys = fields[1..].iter().take_while(|field| is_ours && field.name().starts_with(KEY_FIELD));
+    &page.batch().columns()[1..=keys.count()]
+}
+
+/// The hash of each row of some stored `keys`, if there are any and all are words, which take a nanosecond to hash.
+pub(crate) fn hash_of_words(keys: &[ArrayRef]) -> Option<Vec<u32>> {
+    let (rows, is_word) =
+        (keys.first()?.len(), |key: &ArrayRef| matches!(key.data_type(), DataType::Int32 | DataType::Int64));
+    keys.iter().all(is_word).then(|| of_keys(keys, rows))
+}
 
 /// The hash of each row of some stored keys.
 pub(super) fn of_keys(keys: &[ArrayRef], rows: usize) -> Vec<u32> {

@@ -3,9 +3,10 @@
 //! Invariant: no two states are equal, and no two measures have the same state.
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
 use firstlight_model::Failure;
 
-use super::encoding::Encoding;
+use super::encoding::{Encoding, plain};
 use super::evaluation::{Evaluation, Finalizer, Moment};
 use super::moments::MomentLayout;
 use super::percentile::Percentile;
@@ -26,8 +27,8 @@ pub(super) struct Layout {
     /// The state behind each measure.
     measured: Vec<usize>,
     pub moments: MomentLayout,
-    /// How many arguments a batch must have.
-    pub arguments: usize,
+    /// The type of each argument that a batch must have, outside any dictionary.
+    pub argument_types: Vec<DataType>,
     /// How many filters a batch must have.
     pub filters: usize,
 }
@@ -41,8 +42,10 @@ impl Layout {
             layout.formulas.push(formula);
             layout.functions.push(call.function);
             layout.evaluations.push(Evaluation { finalizer, output: call.output.clone() });
-            layout.arguments =
-                call.arguments.iter().map(|argument| argument.index + 1).fold(layout.arguments, Ord::max);
+            for Argument { index, data_type } in &call.arguments {
+                layout.argument_types.resize(layout.argument_types.len().max(index + 1), DataType::Null);
+                layout.argument_types[*index] = plain(data_type).clone();
+            }
             layout.filters = layout.filters.max(call.filter.map_or(0, |filter| filter + 1));
         }
         layout.plan_moments(&[Vec::from_iter(0..calls.len())]);

@@ -8,7 +8,7 @@
 //! A page's columns are the key's hash, the keys, the states that the calls share, and the *observations*: each
 //! observed block's own totals, which the estimator needs. They are in this module's own encodings, so read them with
 //! [`Aggregation::evaluate`], [`Aggregation::totals`] and [`Aggregation::observations`]. This file has the exact state,
-//! and `observing` has all that serves only the estimator.
+//! and `observing` has all that serves only the estimator. A mapper may also ask for `sparse` pages, which list sampled rows.
 //!
 //! ```text
 //! batches -> Grouper -> Page -> combine -> Page -> evaluate -> keys and values
@@ -20,6 +20,7 @@ mod buckets;
 mod call;
 mod collections;
 mod column;
+mod combining;
 mod dictionary;
 mod distribution;
 mod encoding;
@@ -44,15 +45,16 @@ mod replicate_totals;
 mod replicates;
 mod retiring;
 mod scatter;
+mod sparse;
 mod state;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{concat, take};
-use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 
 use self::alignment::Alignment;
 pub use self::call::{Argument, Call, Function};
@@ -61,6 +63,8 @@ use self::encoding::Encoding;
 use self::error::failure;
 pub use self::floats::{comparable, has_floats};
 pub use self::grouper::Grouper;
+use self::hash::KEY_FIELD;
+pub(crate) use self::hash::{HASH_FIELD, hash_of_words, key_columns};
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
 pub use self::moments::{
@@ -68,7 +72,6 @@ pub use self::moments::{
     level_number, replicate_number, single_row_number,
 };
 pub use self::percentile::Percentile;
-use self::state::State;
 use crate::error::Result;
 use crate::page::Page;
 
@@ -96,8 +99,10 @@ impl Aggregation {
     }
 
     fn assemble(keys: Vec<Encoding>, layout: Layout, observable: bool) -> Aggregation {
-        let mut fields = vec![Field::new("hash", DataType::UInt32, false)];
-        fields.extend(keys.iter().enumerate().map(|(n, key)| Field::new(format!("key{n}"), key.stored_type(), true)));
+        let mut fields = vec![Field::new(HASH_FIELD, DataType::UInt32, false)];
+        fields.extend(
+            keys.iter().enumerate().map(|(n, key)| Field::new(format!("{KEY_FIELD}{n}"), key.stored_type(), true)),
+        );
         let states = layout.states.iter().enumerate();
         fields.extend(states.map(|(n, state)| Field::new(format!("state{n}"), state.stored_type(), true)));
         fields.extend(observable.then(|| Field::new("observations", measures::observations_type(), false)));
@@ -111,43 +116,13 @@ impl Aggregation {
 
     /// Starts aggregating one chunk.
     pub fn grouper(&self) -> Grouper<'_> {
-        Grouper::new(self)
+        Grouper::new(self, false)
     }
 
-    /// Merges any number of pages, or slices of them, into one with a single row for each key.
-    pub fn combine(&self, pages: &[Page]) -> Result<Page> {
-        let pages: Vec<&Page> = pages.iter().filter(|page| page.rows() > 0).collect();
-        match pages[..] {
-            [] => return Ok(Page::new(RecordBatch::new_empty(self.schema.clone()))),
-            [only] => return Ok(only.clone()),
-            _ => {}
-        }
-        let column = |index: usize| pages.iter().map(|page| page.batch().column(index)).collect::<Vec<_>>();
-        let keys = (1..=self.keys.len())
-            .map(|index| concat(&column(index).iter().map(AsRef::as_ref).collect::<Vec<_>>()).map_err(failure))
-            .collect::<Result<Vec<_>>>()?;
-        let alignment = Alignment::of_pages(pages.iter().map(|page| page.hashes()), &keys)?;
-
-        let mut columns = arrange_keys(&alignment, &keys)?;
-        let first_state = columns.len();
-        for (place, state) in (first_state..).zip(&self.layout.states) {
-            // A count of values that are never NULL shares its buffer with the count of rows. Merge that buffer only
-            // once.
-            let is_same_buffer = |&other: &usize| {
-                let start = |page: &Page, it| page.batch().column(it).as_primitive::<Int64Type>().values().as_ptr();
-                let shares = |page: &&Page| start(page, other) == start(page, place);
-                matches!((state, &self.layout.states[other - first_state]), (State::Count(_), State::Count(_)))
-                    && pages.iter().all(shares)
-            };
-            columns.push(match (first_state..place).find(is_same_buffer) {
-                Some(earlier) => columns[earlier].clone(),
-                None => state.merge(&column(place), &alignment)?,
-            });
-        }
-        if self.observable {
-            columns.push(observation_merge::merge(&column(columns.len()), &alignment, self.measures().len())?);
-        }
-        self.page(columns)
+    /// Like [`grouper`](Self::grouper), but a chunk of the table's sample may give a sparse page. Whoever reads the state
+    /// must first have it [`aggregated`](Self::aggregated).
+    pub fn sparse_grouper(&self) -> Grouper<'_> {
+        Grouper::new(self, true)
     }
 
     /// Each row's keys, in the types given to [`new`](Self::new), and each call's value, in its output type.

@@ -166,6 +166,11 @@ impl MomentLayout {
         !self.products.is_empty()
     }
 
+    /// How many moments are recorded.
+    pub(super) fn count(&self) -> usize {
+        self.recorded.len()
+    }
+
     fn record(&mut self, factors: Vec<usize>) -> Source {
         Source::Recorded(self.recorded.iter().position(|known| *known == factors).unwrap_or_else(|| {
             self.recorded.push(factors);

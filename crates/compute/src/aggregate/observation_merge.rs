@@ -57,7 +57,7 @@ pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment, measures: usiz
 }
 
 /// Appends the group of each observation of a page, whose rows have these `offsets` and `targets`.
-fn append_groups(groups: &mut Vec<u32>, offsets: &[i32], targets: &[u32], width: u32) {
+pub(super) fn append_groups(groups: &mut Vec<u32>, offsets: &[i32], targets: &[u32], width: u32) {
     let (first, place_of) = (groups.len(), |offset: i32| ((offset - offsets[0]) as u32 / width) as usize);
     let count = place_of(offsets[targets.len()]);
     // Each row writes its number where its observations start, over any empty rows before it. A loop over them would be mispredicted.
@@ -72,7 +72,7 @@ fn append_groups(groups: &mut Vec<u32>, offsets: &[i32], targets: &[u32], width:
 }
 
 /// The rank of each observation's cell, by group and then by number, and one observation of each cell.
-fn rank_cells(groups: &[u32], numbers: &[BlockId], group_count: usize) -> (Vec<u32>, Vec<u32>) {
+pub(super) fn rank_cells(groups: &[u32], numbers: &[BlockId], group_count: usize) -> (Vec<u32>, Vec<u32>) {
     let (mut places, number_count) = rank_numbers(numbers);
     let cells = group_count as u64 * u64::from(number_count);
     if cells <= (BITS_PER_OBSERVATION_MAX * numbers.len() as u64).min(u32::MAX.into()) {

@@ -36,6 +36,20 @@ fn scatter<T: Copy>(from: &[T], to: &mut [T], digit: impl Fn(T) -> usize) {
     }
 }
 
+/// A counting sort of the positions in `group_of_row`. Also returns where each group starts, and where the last ends.
+pub(super) fn positions_by_group(group_of_row: &[u32], groups: usize) -> (Vec<u32>, Vec<u32>) {
+    let (mut positions, mut starts) = (vec![0; group_of_row.len()], vec![0; groups + 1]);
+    // Each group's cursor ends where the next group starts.
+    let cursors = &mut starts[1..];
+    group_of_row.iter().for_each(|&group| cursors[group as usize] += 1);
+    counts_to_starts(cursors);
+    for (&group, position) in group_of_row.iter().zip(0..) {
+        positions[cursors[group as usize] as usize] = position;
+        cursors[group as usize] += 1;
+    }
+    (positions, starts)
+}
+
 /// An exclusive prefix sum, in place.
 pub(super) fn counts_to_starts(counts: &mut [u32]) {
     counts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));

@@ -15,7 +15,7 @@
 //! | --- | --- |
 //! | A map, for each chunk | [`RunSet::add_page`], then [`RunSet::compact`] |
 //! | A sender | [`RunSet::take`], then [`Snapshot::read`] and [`RunSet::note_slice`] for each reducer's range |
-//! | A reducer, for each slice | [`RunWriter::push_encoded`] for each page, then [`RunWriter::finish`] |
+//! | A reducer, for each slice | [`RunWriter::push_received`] for each page, then [`RunWriter::finish`] |
 //! | A sender to its own node | [`RunWriter::push_to_keep`] for each page. The reducer shares that run. |
 //! | A reducer, at a cut | [`RunSet::add`] for each slice, then [`RunSet::read_and_compact`] |
 //! | A node that serves a recovery | [`Snapshot::join`] over its retained runs, then [`Snapshot::read`] |

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::Failure;
+use serde::{Deserialize, Serialize};
 
 use super::accounting::{Purpose, Usage};
-use super::codec::encode;
+use super::codec::{decode, encode, outline};
 use super::page_table::{MemoryPage, PageMetadata, PageTable};
 use super::sizing::{Pinned, hashes_of, owned, split, starts_its_parent, used_bytes};
 use super::store::RunStore;
@@ -40,6 +41,23 @@ pub(super) struct RunStatistics {
     /// The run's least distinct hashes: a bottom-k sample of its keys, which is comparable between runs.
     pub first_hashes: Vec<u32>,
     pub past_last_hash: u64,
+}
+
+/// What a page adds to its run's statistics. An encoded page carries this, so that it is decoded only when it is read.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Outline {
+    rows: u64,
+    bytes: u64,
+    first_hashes: Vec<u32>,
+    past_last_hash: u64,
+}
+
+impl Outline {
+    /// The outline of a page that takes so many `bytes` in memory.
+    pub fn of(page: &Page, bytes: u64) -> Outline {
+        let first_hashes = page.hashes().chunk_by(u32::eq).map(|equal| equal[0]).take(SAMPLED_HASHES).collect();
+        Outline { rows: page.rows() as u64, bytes, first_hashes, past_last_hash: hashes_of(page).end }
+    }
 }
 
 /// A counted reference to a run's pages, for one [`Purpose`].
@@ -202,14 +220,26 @@ impl RunWriter {
     /// Like [`push`](Self::push), for a page that has been [encoded](super::encode) anyway. Unless it is small or
     /// oversized, it is held as that `record`, which takes under half the memory and can be spilled as it is.
     pub fn push_encoded(&mut self, page: Page, record: &[u8]) -> Result<()> {
-        let bytes = used_bytes(&page);
-        if self.failure.is_some() || !self.is_worth_encoding(bytes) {
-            return self.push(page);
+        self.push_either(outline(record)?, record, || Ok(page))?
+    }
+
+    /// Like [`push_encoded`](Self::push_encoded), given only the `record`. The outer failure is that it is damaged.
+    pub fn push_received(&mut self, record: &Bytes) -> Result<Result<()>> {
+        self.push_either(outline(record)?, record, || decode(record.clone()))
+    }
+
+    fn push_either(
+        &mut self,
+        outline: Outline,
+        record: &[u8],
+        page: impl FnOnce() -> Result<Page>,
+    ) -> Result<Result<()>> {
+        if self.failure.is_some() || !self.is_worth_encoding(outline.bytes) {
+            return Ok(self.push(page()?));
         }
         // The record may be part of a larger buffer, which must not be pinned.
-        let appended =
-            self.append(&page, bytes, MemoryPage::Encoded(Bytes::copy_from_slice(record)), record.len() as u64);
-        appended.inspect_err(|failure| self.failure = Some(failure.clone()))
+        let appended = self.append(outline, MemoryPage::Encoded(Bytes::copy_from_slice(record)), record.len() as u64);
+        Ok(appended.inspect_err(|failure| self.failure = Some(failure.clone())))
     }
 
     /// Like [`push`](Self::push), for a page that may be held for long. It is encoded if memory is getting short.
@@ -249,15 +279,16 @@ impl RunWriter {
                 let charge = if is_charged { pinned.overhead_bytes } else { pinned.bytes() };
                 let bytes = used + pinned.overhead_bytes;
                 self.shared = Some(pinned);
-                return self.append(&piece, bytes, MemoryPage::Plain(piece.clone()), charge);
+                return self.append(Outline::of(&piece, bytes), MemoryPage::Plain(piece), charge);
             }
         }
         let (piece, bytes) = owned(piece)?;
-        self.append(&piece, bytes, MemoryPage::Plain(piece.clone()), bytes)
+        self.append(Outline::of(&piece, bytes), MemoryPage::Plain(piece), bytes)
     }
 
-    fn append(&mut self, page: &Page, bytes: u64, form: MemoryPage, memory_bytes: u64) -> Result<()> {
-        let hashes = hashes_of(page);
+    fn append(&mut self, outline: Outline, form: MemoryPage, memory_bytes: u64) -> Result<()> {
+        let Outline { rows, bytes, first_hashes, past_last_hash } = outline;
+        let hashes = HashRange { start: first_hashes.first().map_or(0, |&first| first.into()), end: past_last_hash };
         if hashes.start < self.statistics.past_last_hash {
             return Err(Failure::Transient(format!(
                 "a page came out of order: it starts at hash {}, but its run has reached {}; send the run again",
@@ -267,11 +298,10 @@ impl RunWriter {
         self.statistics.past_last_hash = hashes.end;
 
         let statistics = &mut self.statistics;
-        statistics.rows += page.rows() as u64;
+        statistics.rows += rows;
         statistics.bytes += bytes;
         statistics.largest_page_bytes = statistics.largest_page_bytes.max(bytes);
-        let distinct_hashes = page.hashes().chunk_by(u32::eq).map(|equal| equal[0]);
-        statistics.first_hashes.extend(distinct_hashes.take(SAMPLED_HASHES - statistics.first_hashes.len()));
+        statistics.first_hashes.extend(first_hashes.iter().take(SAMPLED_HASHES - statistics.first_hashes.len()));
 
         self.holder.page_table.push(form, PageMetadata { hashes, bytes }, memory_bytes)?;
         self.holder.page_table.run_store().make_room(memory_bytes)

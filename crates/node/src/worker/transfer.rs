@@ -235,10 +235,8 @@ impl PageTransfer {
 }
 
 fn store_group(group: Vec<Bytes>, writer: &mut RunWriter) -> Result<(), TransferError> {
-    group.into_iter().try_for_each(|record| {
-        let page = runs::decode(record.clone()).map_err(TransferError::Remote)?;
-        writer.push_encoded(page, &record).map_err(TransferError::Local)
-    })
+    let store = |record| writer.push_received(&record).map_err(TransferError::Remote)?.map_err(TransferError::Local);
+    group.into_iter().try_for_each(store)
 }
 
 impl PageSource for Call {

@@ -10,7 +10,7 @@ use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
 use super::top_k::TopK;
-use super::units::{aggregate_chunk, needs_replicates};
+use super::units::{aggregate_chunk_with, needs_replicates};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
@@ -25,6 +25,8 @@ pub(crate) struct Mapper {
     pub grouping: Grouping,
     /// Whether this is an inner aggregate by the sample's key, in which only heavy hitters' groups are estimated.
     is_nested: bool,
+    /// Whether the query counts the sample's keys, in which case reducers make most of the observations.
+    counts_keys: bool,
 }
 
 impl Mapper {
@@ -42,7 +44,14 @@ impl Mapper {
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
         let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?
             .assigning_units(needs_replicates(&grouping, pipeline.may_repeat_rows()));
-        Ok(Mapper { reader, pipeline, limit, grouping, is_nested: keys.inner_groups.is_some() })
+        Ok(Mapper {
+            reader,
+            pipeline,
+            limit,
+            grouping,
+            is_nested: keys.inner_groups.is_some(),
+            counts_keys: keys.counts_keys(),
+        })
     }
 
     /// The most rows that the joins can make of one of the table's.
@@ -60,7 +69,9 @@ impl Mapper {
             let (page, skipped_records) = self.aggregate_with_retired(chunk.block)?;
             return Ok(MapOutput { page, weight, skipped_records });
         }
-        let (mut page, skipped_records) = aggregate_chunk(&self.grouping, observe, |sink, retired| {
+        let aggregation = &self.grouping.aggregation;
+        let grouper = if self.counts_keys { aggregation.grouper() } else { aggregation.sparse_grouper() };
+        let (mut page, skipped_records) = aggregate_chunk_with(grouper, &self.grouping, observe, |sink, retired| {
             self.pass(
                 |sink| self.reader.read(chunk.block, &WHOLE, sink, &mut |rows| self.pipeline.run(rows, retired)),
                 sink,

@@ -75,6 +75,7 @@ impl Program for SampledProgram {
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
+        let state = Box::new(state.map(|page| self.mapper.grouping.aggregation.aggregated(page?)));
         match self.whole_keys.as_ref().filter(|_| !coverage.complete) {
             Some(whole_keys) => whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage),
             None => self.answers.reduce(&self.mapper.grouping, state, coverage),

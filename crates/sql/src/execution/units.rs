@@ -77,6 +77,16 @@ pub(crate) fn aggregate_chunk<T>(
     observe: Option<Observe>,
     read: impl FnOnce(Sink<'_>, Sink<'_>) -> Result<T>,
 ) -> Result<(Page, T)> {
+    aggregate_chunk_with(grouping.aggregation.grouper(), grouping, observe, read)
+}
+
+/// Like [`aggregate_chunk`], given the grouper for the chunk's `own` rows.
+pub(crate) fn aggregate_chunk_with<T>(
+    mut own: Grouper<'_>,
+    grouping: &Grouping,
+    observe: Option<Observe>,
+    read: impl FnOnce(Sink<'_>, Sink<'_>) -> Result<T>,
+) -> Result<(Page, T)> {
     let add = |grouper: &mut Grouper<'_>, rows: RowBatch, observe| {
         grouping.update(grouper, &rows)?;
         if !rows.carried.is_empty() {
@@ -84,7 +94,7 @@ pub(crate) fn aggregate_chunk<T>(
         }
         Ok(())
     };
-    let (mut own, mut retired) = (grouping.aggregation.grouper(), grouping.aggregation.grouper());
+    let mut retired = grouping.aggregation.grouper();
     let has_measures = !grouping.aggregation.measures().is_empty();
     let retire: Sink<'_> = &mut |rows| if has_measures { add(&mut retired, rows, AS_RETIRED) } else { Ok(()) };
     let outcome = read(&mut |rows| add(&mut own, rows, observe), retire)?;

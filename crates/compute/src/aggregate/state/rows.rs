@@ -47,10 +47,20 @@ impl<'a> GroupedRows<'a> {
         GroupedRows { groups: sizes.len(), group_of_row, arguments, filters, sizes: sizes.into() }
     }
 
+    /// Like [`new`](Self::new), if the sizes of the `groups` are not known yet.
+    pub fn counted(
+        group_of_row: Vec<u32>,
+        groups: usize,
+        arguments: &'a [Vec<ArrayRef>],
+        filters: &'a [Vec<BooleanArray>],
+    ) -> Self {
+        let sizes = count_by_group(&group_of_row, groups);
+        GroupedRows::new(group_of_row, sizes, arguments, filters)
+    }
+
     /// The same rows, in other groups.
     pub fn regrouped(&self, group_of_row: Vec<u32>, groups: usize) -> GroupedRows<'a> {
-        let sizes = count_by_group(&group_of_row, groups);
-        GroupedRows::new(group_of_row, sizes, self.arguments, self.filters)
+        GroupedRows::counted(group_of_row, groups, self.arguments, self.filters)
     }
 
     pub(super) fn batches(&self, argument: usize) -> &[ArrayRef] {

@@ -5,6 +5,7 @@ mod large;
 mod random;
 mod reference;
 mod retiring;
+mod sparse;
 mod types;
 
 use std::sync::Arc;

@@ -68,10 +68,17 @@ fn a_page_of_any_types_is_split_and_spilled_at_about_its_own_size() {
 
 #[test]
 fn planes_restore_any_bytes_at_any_width() {
-    let shapes: [fn(u64) -> u64; 4] = [|_| 7, |row| mix(row, 0), |row| (row * 1000).wrapping_sub(9000), |row| row % 50];
+    let shapes: [fn(u64) -> u64; 6] = [
+        |_| 7,
+        |row| mix(row, 0),
+        |row| (row * 1000).wrapping_sub(9000),
+        |row| row % 50,
+        |row| ((mix(row, 0) as i16) as f64 / 100.0).to_bits(),
+        |row| [0.5, -0.0, 2.0_f64.powi(63)][row as usize % 3].to_bits(),
+    ];
     for (shape, rows) in shapes.into_iter().flat_map(|shape| [0, 1, 8, 64, 401].map(|rows| (shape, rows))) {
         let buffer: Vec<u8> = (0..rows).flat_map(|row| shape(row).to_le_bytes()).collect();
-        let widths = [1, 2, 4, 8, 12, 16, 32];
+        let widths = [&[1, 2, 4, 8, 12, 16, 32].map(planes::Values::OfWidth)[..], &[planes::Values::Doubles]].concat();
         let mut packed = Vec::new();
         widths.iter().for_each(|&width| planes::pack(&buffer, width, &mut packed));
 

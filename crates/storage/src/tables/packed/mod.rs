@@ -22,6 +22,7 @@ use arrow::error::ArrowError;
 
 pub use self::codes::{count_marks, dictionary_of, gather_bits};
 use self::numbers::{Numbers, without_nulls};
+pub use self::numbers::{as_decimals, packed_bits};
 pub use self::selection::Selection;
 use self::tiles::Tiles;
 

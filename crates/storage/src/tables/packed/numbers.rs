@@ -106,7 +106,7 @@ fn to_integers(array: &ArrayRef) -> Option<(Vec<i64>, Native)> {
         (DataType::Float64, _) => {
             let floats = without_nulls(array.as_primitive::<Float64Type>().values(), nulls);
             let bits = || (floats.iter().map(|float| float.to_bits() as i64).collect(), Native::Bits64);
-            FLOAT_SCALES.into_iter().find_map(|scale| scaled(&floats, scale)).unwrap_or_else(bits)
+            as_decimals(&floats).map_or_else(bits, |(integers, scale)| (integers, Native::Float { scale }))
         }
         (DataType::Decimal128(..), _) => {
             let decimals = without_nulls(array.as_primitive::<Decimal128Type>().values(), nulls);
@@ -122,12 +122,25 @@ fn to_integers(array: &ArrayRef) -> Option<(Vec<i64>, Native)> {
     })
 }
 
-fn scaled(floats: &[f64], scale: f64) -> Option<(Vec<i64>, Native)> {
+/// About how many bits each of these numbers takes once packed.
+pub fn packed_bits(array: &ArrayRef) -> usize {
+    match to_integers(array).and_then(|(integers, _)| crate::simd::bounds(&integers)) {
+        Some((least, greatest)) => (u64::BITS - greatest.abs_diff(least).leading_zeros()) as usize,
+        None => array.data_type().primitive_width().map_or(1, |bytes| 8 * bytes),
+    }
+}
+
+/// Integers and a power of ten, by which dividing them gives `floats` back to the bit, if there are such.
+pub fn as_decimals(floats: &[f64]) -> Option<(Vec<i64>, f64)> {
+    FLOAT_SCALES.into_iter().find_map(|scale| Some((scaled(floats, scale)?, scale)))
+}
+
+fn scaled(floats: &[f64], scale: f64) -> Option<Vec<i64>> {
     let whole = |&float: &f64| {
         let integer = (float * scale + 0.5_f64.copysign(float)) as i64;
         ((integer as f64 / scale).to_bits() == float.to_bits()).then_some(integer)
     };
-    Some((floats.iter().map(whole).collect::<Option<_>>()?, Native::Float { scale }))
+    floats.iter().map(whole).collect()
 }
 
 /// A copy with a neighbour's value under each NULL, so that no NULL widens its tile.

@@ -1,0 +1,91 @@
+//! Merges pages: aligns their keys once, and then merges each column by that alignment.
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::compute::{concat, concat_batches};
+use arrow::datatypes::Int64Type;
+
+use super::alignment::Alignment;
+use super::error::failure;
+use super::sparse::is_sparse;
+use super::state::State;
+use super::{Aggregation, arrange_keys, observation_merge};
+use crate::budget;
+use crate::error::Result;
+use crate::page::{HashRange, Page};
+
+/// Grouping or merging this many rows takes some tens of milliseconds. More are taken in steps, between which a task yields.
+pub(super) const ROWS_AT_ONCE_MAX: usize = 1 << 20;
+
+/// The rows of one such step of a merge, whose alignment then stays in the processor's cache.
+const ROWS_IN_A_STEP: usize = 1 << 16;
+
+impl Aggregation {
+    /// Merges any number of pages, or slices of them, into one with a single row for each key.
+    pub fn combine(&self, pages: &[Page]) -> Result<Page> {
+        let pages = Vec::from_iter(pages.iter().filter(|page| page.rows() > 0));
+        match pages[..] {
+            [] => return Ok(Page::new(RecordBatch::new_empty(self.schema.clone()))),
+            [only] => return Ok(only.clone()),
+            _ => {}
+        }
+        let rows: usize = pages.iter().map(|page| page.rows()).sum();
+        if rows <= ROWS_AT_ONCE_MAX {
+            return self.merge(pages);
+        }
+        let ends = || pages.iter().flat_map(|page| [0, page.rows() - 1].map(|row| u64::from(page.hashes()[row])));
+        let (first, last) = (ends().min().unwrap_or(0), ends().max().unwrap_or(0));
+        let width = (last + 1 - first).div_ceil((rows / ROWS_IN_A_STEP) as u64);
+        let mut merged = Vec::new();
+        for start in (first..=last).step_by(width as usize) {
+            let pieces = Vec::from_iter(pages.iter().map(|page| page.within(HashRange { start, end: start + width })));
+            let pieces = Vec::from_iter(pieces.iter().filter(|piece| piece.rows() > 0));
+            if !pieces.is_empty() {
+                merged.push(self.aggregated(self.merge(pieces)?)?);
+                budget::check()?;
+            }
+        }
+        concat_batches(&self.schema, merged.iter().map(Page::batch)).map(Page::new).map_err(failure)
+    }
+
+    /// How the rows of `pages` merge, and the hash and key columns of the result.
+    pub(super) fn align(&self, pages: &[&Page]) -> Result<(Alignment, Vec<ArrayRef>)> {
+        let key = |index| concat(&Vec::from_iter(pages.iter().map(|page| page.batch().column(index).as_ref())));
+        let keys = (1..=self.keys.len()).map(key).collect::<Result<Vec<_>, _>>().map_err(failure)?;
+        let alignment = Alignment::of_pages(pages.iter().map(|page| page.hashes()), &keys)?;
+        let columns = arrange_keys(&alignment, &keys)?;
+        Ok((alignment, columns))
+    }
+
+    fn merge(&self, pages: Vec<&Page>) -> Result<Page> {
+        let (sparse, others): (Vec<&Page>, Vec<&Page>) = pages.into_iter().partition(|page| is_sparse(page));
+        match (sparse.is_empty(), others.is_empty()) {
+            (true, _) => self.merge_states(&others),
+            (false, true) => self.merge_sparse(&sparse, true),
+            (false, false) => self.merge_states(&[&others[..], &[&self.merge_sparse(&sparse, false)?]].concat()),
+        }
+    }
+
+    fn merge_states(&self, pages: &[&Page]) -> Result<Page> {
+        let column = |index: usize| pages.iter().map(|page| page.batch().column(index)).collect::<Vec<_>>();
+        let (alignment, mut columns) = self.align(pages)?;
+        let first_state = columns.len();
+        for (place, state) in (first_state..).zip(&self.layout.states) {
+            // A count of values that are never NULL shares its buffer with the count of rows. Merge that buffer only
+            // once.
+            let is_same_buffer = |&other: &usize| {
+                let start = |page: &Page, it| page.batch().column(it).as_primitive::<Int64Type>().values().as_ptr();
+                let shares = |page: &&Page| start(page, other) == start(page, place);
+                matches!((state, &self.layout.states[other - first_state]), (State::Count(_), State::Count(_)))
+                    && pages.iter().all(shares)
+            };
+            columns.push(match (first_state..place).find(is_same_buffer) {
+                Some(earlier) => columns[earlier].clone(),
+                None => state.merge(&column(place), &alignment)?,
+            });
+        }
+        if self.observable {
+            columns.push(observation_merge::merge(&column(columns.len()), &alignment, self.measures().len())?);
+        }
+        self.page(columns)
+    }
+}
