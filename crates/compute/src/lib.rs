@@ -26,6 +26,6 @@ pub use error::Result;
 pub use firstlight_storage::tables::Fetch;
 pub use page::{HashRange, Page, Pages};
 pub use program::{
-    Carried, Coverage, MapOutput, Precision, Program, ProgramAnswer, Request, ResultSpill, Stage, StageInput, Task,
-    WindowAnswers, output,
+    Carried, Changes, Coverage, EarlyResult, MapOutput, Precision, Program, ProgramAnswer, Request, ResultSpill, Stage,
+    StageInput, Task, WindowAnswers, output,
 };

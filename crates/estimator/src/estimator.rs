@@ -153,6 +153,12 @@ impl Estimator {
         (needed / read).max(1.0)
     }
 
+    /// Whether a group has the same point estimates at two cuts, if it has the same state.
+    pub fn scales_alike(&self, one: &Coverage, other: &Coverage) -> bool {
+        let levels = self.rows.as_ref().map(|rows| [one, other].map(|it| rows.whole_levels(&it.cut)));
+        levels.is_some_and(|[one, other]| one == other && one > 0)
+    }
+
     /// The range of each call's argument, for a sample of rows.
     pub(super) fn row_ranges<'a>(&self, rows: &'a RowDesign) -> &'a BTreeMap<usize, ValueRange> {
         // They are computed outside the `OnceLock`, as the population is.

@@ -47,6 +47,24 @@ impl Aggregation {
         concat_batches(&self.schema, merged.iter().map(Page::batch)).map(Page::new).map_err(failure)
     }
 
+    /// Whether rows can be taken out of the state again: it has only counts and sums, and counts each group's rows.
+    pub fn can_subtract(&self) -> bool {
+        let is_additive = |state: &State| matches!(state, State::Count(_) | State::Sum(_));
+        !self.observable && !self.measures().is_empty() && self.layout.states.iter().all(is_additive)
+    }
+
+    /// The state of the rows of `pages` less those of `removed`, which must be among them. `None` unless this
+    /// [`can_subtract`](Self::can_subtract), and all the sums that are removed are finite.
+    pub fn subtract(&self, mut pages: Vec<Page>, removed: &[Page]) -> Result<Option<Page>> {
+        let removed = self.combine(removed)?;
+        let negated = self.layout.states.iter().zip(self.states(&removed)).map(|(state, column)| state.negated(column));
+        let Some(negated) = negated.collect::<Option<Vec<_>>>().filter(|_| self.can_subtract()) else {
+            return Ok(None);
+        };
+        pages.push(self.page([&removed.batch().columns()[..=self.keys.len()], &negated].concat())?);
+        self.without_empty_groups(self.combine(&pages)?).map(Some)
+    }
+
     /// How the rows of `pages` merge, and the hash and key columns of the result.
     pub(super) fn align(&self, pages: &[&Page]) -> Result<(Alignment, Vec<ArrayRef>)> {
         let key = |index| concat(&Vec::from_iter(pages.iter().map(|page| page.batch().column(index).as_ref())));

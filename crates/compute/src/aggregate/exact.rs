@@ -200,7 +200,7 @@ impl Adder {
         ExactNumber(scratch).round()
     }
 
-    fn add_at(&mut self, place: usize, amount: i128) {
+    pub fn add_at(&mut self, place: usize, amount: i128) {
         self.cells[place] += amount;
         self.lowest = self.lowest.min(place);
         self.end = self.end.max(place + 1);

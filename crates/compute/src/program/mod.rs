@@ -7,6 +7,7 @@
 mod coverage;
 mod job_answer;
 pub mod output;
+mod refresh;
 mod request;
 mod result_spill;
 mod stage;
@@ -20,6 +21,7 @@ use firstlight_storage::tables::Fetch;
 
 pub use self::coverage::Coverage;
 pub use self::job_answer::{Carried, Precision, ProgramAnswer, WindowAnswers};
+pub use self::refresh::{Changes, EarlyResult};
 pub use self::request::Request;
 pub use self::result_spill::ResultSpill;
 pub use self::stage::{Stage, StageInput, Task};
@@ -67,6 +69,21 @@ pub trait Program: Send + Sync {
     /// One partition's partial result at a cut, from its whole state, or from its last stage's output if there are
     /// stages.
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes>;
+
+    /// [`reduce`](Self::reduce) at an incomplete cut, which also says whether a later result can follow from this one.
+    fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> Result<EarlyResult> {
+        Ok(EarlyResult::alone(self.reduce(state, coverage)?, coverage))
+    }
+
+    /// The same, from an `earlier` result and the `changes` since. `None` if the whole state is needed after all.
+    fn reduce_changes(
+        &self,
+        _earlier: &EarlyResult,
+        _changes: Changes<'_>,
+        _coverage: &Coverage,
+    ) -> Result<Option<EarlyResult>> {
+        Ok(None)
+    }
 
     /// Makes the answer from every partition's partial result, in order, at the same cut.
     ///

@@ -17,6 +17,9 @@ const MIN_REDUCTION_RATIO: u64 = 2;
 /// Runs that together fill less than a page wait until they are this many, to share a merge's fixed costs.
 const SMALL_RUNS_PER_MERGE: usize = 8;
 
+/// Looking a key up in one more run costs about a quarter of what merging its row does.
+const TIER_RATIO: u64 = 4;
+
 /// The runs to merge next, if any. `runs` must be sorted from the smallest.
 pub(super) fn choose(runs: &[Run], budget: DerivedLimits) -> Option<Range<usize>> {
     let at_once = mergeable_at_once(runs, budget);
@@ -36,11 +39,20 @@ pub(super) fn choose(runs: &[Run], budget: DerivedLimits) -> Option<Range<usize>
         .find(|tier| is_balanced(&runs[tier.clone()], tier.len() as u64 / 2))
 }
 
+/// As many of the smallest `runs` as are together several times the largest of them, and fit in memory.
+pub(super) fn smallest_tier(runs: &[Run], budget: DerivedLimits) -> Option<Range<usize>> {
+    let is_tier = |runs: &[Run]| is_balanced(runs, TIER_RATIO) && fits_in_memory(runs, budget);
+    (2..=mergeable_at_once(runs, budget)).rfind(|&end| is_tier(&runs[..end])).map(|end| 0..end)
+}
+
+fn fits_in_memory(runs: &[Run], budget: DerivedLimits) -> bool {
+    total_bytes(runs) <= budget.held_bytes / 4
+}
+
 /// Whether to store the result of a merge that a read needs anyway. In memory that is nearly free. On disk it must
 /// shrink the runs, or spare the next read a pass.
 pub(super) fn is_worth_storing_a_read(runs: &[Run], budget: DerivedLimits) -> bool {
-    let fits_in_memory = total_bytes(runs) <= budget.held_bytes / 4;
-    runs.len() > 1 && (fits_in_memory || runs.len() > budget.fan_in || reduction_ratio(runs) >= 1.5)
+    runs.len() > 1 && (fits_in_memory(runs, budget) || runs.len() > budget.fan_in || reduction_ratio(runs) >= 1.5)
 }
 
 /// The hashes that a compaction should merge in one go, once it has `reached` some hash.

@@ -18,6 +18,7 @@
 //! | A reducer, for each slice | [`RunWriter::push_received`] for each page, then [`RunWriter::finish`] |
 //! | A sender to its own node | [`RunWriter::push_to_keep`] for each page. The reducer shares that run. |
 //! | A reducer, at a cut | [`RunSet::add`] for each slice, then [`RunSet::read_and_compact`] |
+//! | A reducer, at a cut that adds little | [`Addition::before_and_after`], then [`RunSet::merge_smallest`] |
 //! | A node that serves a recovery | [`Snapshot::join`] over its retained runs, then [`Snapshot::read`] |
 //!
 //! Every call is synchronous, and knows nothing of a page beyond its hashes and a [`Combine`]. A read never
@@ -29,6 +30,7 @@ mod compaction;
 mod merge;
 mod page_table;
 mod planes;
+mod refresh;
 mod run;
 mod run_set;
 mod sizing;
@@ -40,6 +42,7 @@ mod tests;
 pub use accounting::{Limits, Purpose, Usage};
 pub use codec::{decode, encode};
 pub use merge::Combine;
+pub use refresh::{Addition, is_small_change};
 pub use run::{Run, RunWriter};
 pub use run_set::RunSet;
 pub(crate) use sizing::copy;

@@ -12,7 +12,7 @@ use firstlight_model::Label;
 use parking_lot::Mutex;
 
 use super::accounting::Purpose;
-use super::compaction::{choose, is_worth_storing_a_read, next_step, reduction_ratio, total_bytes};
+use super::compaction::{choose, is_worth_storing_a_read, next_step, reduction_ratio, smallest_tier, total_bytes};
 use super::merge::{Combine, merge};
 use super::run::{Run, RunWriter};
 use super::snapshot::{Snapshot, disjoint_union};
@@ -182,14 +182,19 @@ impl RunSet {
     ///
     /// An error means that the state cannot be read or combined. Lack of room is not an error: the runs stay unmerged.
     pub fn compact(&self, combiner: impl Combine) -> Result<()> {
-        let Some((mut step, range)) = self.next_step_to_run() else { return Ok(()) };
-        for page in merge(step.inputs.clone(), range, combiner) {
-            if !step.write(page?) {
-                return Ok(());
-            }
+        self.next_step_to_run().map_or(Ok(()), |(step, range)| step.run(range, combiner))
+    }
+
+    /// Like [`compact`](Self::compact), but keeps far fewer runs, for a run set in which keys are looked up.
+    pub fn merge_smallest(&self, combiner: impl Combine) -> Result<()> {
+        let mut state = self.state.lock();
+        let begun = smallest_tier(&state.idle, self.run_store.budget()).and_then(|tier| self.begin(&mut state, tier));
+        let step = begun.map(|compaction| CompactionStep::at(self, &mut state.compactions[compaction]));
+        drop(state);
+        match step {
+            Some(step) => step.run(HashRange::ALL, combiner),
+            None => self.compact(combiner),
         }
-        step.end_at(range.end);
-        Ok(())
     }
 
     /// Reads the whole run set as it is now, and returns its label with the pages. If it pays, and the pages are read
@@ -268,6 +273,17 @@ impl<'a> CompactionStep<'a> {
     /// The compaction's position in the state, or `None` if the run set's runs have been replaced meanwhile.
     fn position(&self, state: &RunSetState) -> Option<usize> {
         state.compactions.iter().position(|compaction| compaction.inputs[0].is(&self.inputs[0]))
+    }
+
+    /// Merges `range` of the inputs into the output.
+    fn run(mut self, range: HashRange, combiner: impl Combine) -> Result<()> {
+        for page in merge(self.inputs.clone(), range, combiner) {
+            if !self.write(page?) {
+                return Ok(());
+            }
+        }
+        self.end_at(range.end);
+        Ok(())
     }
 
     /// Adds a page to the output, and returns whether the compaction should go on.

@@ -26,6 +26,7 @@ mod pause_points;
 mod prefetcher;
 mod program;
 mod reducer;
+mod refresh;
 mod reports;
 mod scope;
 mod services;

@@ -8,7 +8,9 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_compute::budget::Pause;
 use firstlight_compute::runs::Combine;
-use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage};
+use firstlight_compute::{
+    Changes, Coverage, EarlyResult, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage,
+};
 use firstlight_model::{Chunk, Failure, StageId};
 
 use super::scope::JobScope;
@@ -32,6 +34,10 @@ impl YieldingProgram {
     /// A merger that yields as this program does, for the output of `stage`, or for state if that is `None`.
     pub(super) fn into_merger(self, stage: Option<StageId>) -> Merger {
         Merger { program: self.program.clone(), stage, pause: Arc::new(move || self.pause()) }
+    }
+
+    fn pausing<'a>(&'a self, pages: Pages<'a>) -> Pages<'a> {
+        Box::new(pages.map(|page| self.pause().and(page)))
     }
 
     fn pause(&self) -> Result<()> {
@@ -71,7 +77,21 @@ impl Program for YieldingProgram {
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
-        self.program.reduce(Box::new(state.map(|page| self.pause().and(page))), coverage)
+        self.program.reduce(self.pausing(state), coverage)
+    }
+
+    fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> Result<EarlyResult> {
+        self.program.reduce_early(self.pausing(state), coverage)
+    }
+
+    fn reduce_changes(
+        &self,
+        earlier: &EarlyResult,
+        changes: Changes<'_>,
+        coverage: &Coverage,
+    ) -> Result<Option<EarlyResult>> {
+        let changes = Changes { before: self.pausing(changes.before), after: self.pausing(changes.after) };
+        self.program.reduce_changes(earlier, changes, coverage)
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {

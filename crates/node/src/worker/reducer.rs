@@ -21,6 +21,7 @@ use crate::scheduler::Priority;
 /// `pieces` are the state at the previous cut, and then the slices that `commit` adds to it.
 pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes)> {
     let job = &scope.job;
+    let small_change = scope.last_results.small_change(&scope.run_store, &pieces)?;
     let state = gather(&scope.run_store, &commit, pieces)?;
     let state_bytes = snapshot_of(&state, &commit.cut.label())?.bytes();
     // The stages read the state themselves, and the last of them gives the partial result.
@@ -31,7 +32,7 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
     let priority = if scope.is_user_code() { Priority::Answer(job.id) } else { scope.priority_for(state_bytes) };
     let program = YieldingProgram::load(scope).await?;
     let answers = job.answers_at(&commit);
-    let run_store = scope.run_store.clone();
+    let (run_store, last_results) = (scope.run_store.clone(), scope.last_results.clone());
     let windows = job.plan.continuous.as_ref().zip(commit.window_close.as_ref());
     let first_pane = windows.map(|(continuous, close)| continuous.windowing.panes_of(close.closed.start).start);
 
@@ -51,12 +52,20 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
             return Ok((state, Bytes::new()));
         }
         // Keeping the merged pages makes the next cut cheaper, but after the last cut there is none.
-        let pages = match commit.complete {
-            true => state.snapshot().read(HashRange::ALL, &program),
-            false => state.read_and_compact(&program).1,
+        let coverage = coverage_of(&commit);
+        if commit.complete {
+            return Ok((state.clone(), program.reduce(state.snapshot().read(HashRange::ALL, &program), &coverage)?));
+        }
+        let (state, result) = match small_change {
+            Some(change) => {
+                drop(state);
+                change.reduce(&run_store, &program, &coverage)?
+            }
+            None => (state, None),
         };
-        let partial_result = program.reduce(pages, &coverage_of(&commit))?;
-        Ok((state.clone(), partial_result))
+        let result = result.map_or_else(|| program.reduce_early(state.read_and_compact(&program).1, &coverage), Ok)?;
+        last_results.remember(&state, &result);
+        Ok((state, result.bytes))
     };
     scope.pool().run_task(priority, scope.account(), task).await
 }

@@ -9,6 +9,7 @@ use firstlight_model::Partition;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use super::refresh::LastResults;
 use crate::jobs::job::Job;
 use crate::jobs::loader::ProgramLoader;
 use crate::scheduler::{Pool, Priority};
@@ -27,6 +28,7 @@ pub(super) struct JobScope {
     pub(super) ended: CancellationToken,
     /// Bounds the threads and the memory that evaluations hold while they wait to write their rows.
     pub(super) last_evaluations: Semaphore,
+    pub(super) last_results: LastResults,
     loader: ProgramLoader,
 }
 
@@ -37,6 +39,7 @@ impl JobScope {
             run_store,
             ended: CancellationToken::new(),
             last_evaluations: Semaphore::new(LAST_EVALUATIONS_AT_ONCE),
+            last_results: LastResults::default(),
             loader,
         }
     }

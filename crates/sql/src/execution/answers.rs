@@ -14,7 +14,7 @@ use super::finisher::{AnswerRows, Apply, Finisher};
 use super::known_count;
 use super::large_result::LargeResult;
 use super::output::{Destination, destination, encoded, exact};
-use super::partial_result::{CandidateRows, PartialResult};
+use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::reducer::Reducer;
 use super::replication::{ReplicatedGroups, Spread};
 use super::undecided::Undecided;
@@ -31,14 +31,14 @@ use crate::operators::{Grouping, RowBatch, local};
 pub(crate) struct AnswerBuilder {
     columns: Vec<Column>,
     destination: Destination,
-    reducer: Reducer,
+    pub(super) reducer: Reducer,
     finisher: Finisher,
     /// Absent if the coordinator's operators need all their rows at once.
     large_result: Option<LargeResult>,
     analysis: IntervalAnalysis,
-    derived: Option<DerivedColumns>,
+    pub(super) derived: Option<DerivedColumns>,
     /// Scales early answers up. Without it, an early answer is the result over the blocks read so far.
-    estimator: Option<Estimator>,
+    pub(super) estimator: Option<Estimator>,
     /// Whether the scan starts with the table's kept sample.
     has_sample: bool,
     /// Whether the first aggregate has keys, so that a group could be missing from an estimate.
@@ -47,7 +47,7 @@ pub(crate) struct AnswerBuilder {
     known_count: Option<u64>,
     until_error: Option<f64>,
     /// Whether early answers also include their unscaled rows, which a client can verify.
-    receipt: bool,
+    pub(super) receipt: bool,
 }
 
 impl AnswerBuilder {
@@ -122,13 +122,22 @@ impl AnswerBuilder {
         state: Pages<'_>,
         coverage: &Coverage,
     ) -> firstlight_compute::Result<Bytes> {
-        match self.partial(grouping, state, coverage).map_err(Failure::from) {
+        self.partial_or_failure(grouping, state, coverage)?.to_bytes()
+    }
+
+    pub(super) fn partial_or_failure(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        coverage: &Coverage,
+    ) -> Result<PartialResult, Failure> {
+        match self.partial(grouping, state, coverage, Tally::default()).map_err(Failure::from) {
             // An error over part of the input may vanish once all of it is in, so it must not fail the reducer. It
             // travels in the partial result, and `finish` then withholds only this answer.
             Err(Failure::Permanent(why)) if !coverage.complete => {
-                PartialResult { failure: Some(why), ..PartialResult::default() }.to_bytes()
+                Ok(PartialResult { failure: Some(why), ..PartialResult::default() })
             }
-            outcome => outcome?.to_bytes(),
+            outcome => outcome,
         }
     }
 
@@ -173,7 +182,14 @@ impl AnswerBuilder {
         self.finisher.merge(&self.reducer, partials.iter().map(|partial| &partial.plain), is_closed, apply)
     }
 
-    fn partial(&self, grouping: &Grouping, state: Pages<'_>, coverage: &Coverage) -> Result<PartialResult> {
+    /// `others` counts the partition's groups that are not in `state`, none of which can be in the answer.
+    pub(super) fn partial(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        coverage: &Coverage,
+        others: Tally,
+    ) -> Result<PartialResult> {
         let mut state: Pages<'_> = Box::new(state.map(|page| grouping.aggregation.without_empty_groups(page?)));
         if let Some(large_result) = self.large_result.as_ref().filter(|_| coverage.complete) {
             let mut groups = 0;
@@ -187,7 +203,8 @@ impl AnswerBuilder {
             return Ok(PartialResult { groups, plain, ..PartialResult::default() });
         }
         let Some(estimator) = self.estimator.as_ref().filter(|_| !coverage.complete) else {
-            return self.reducer.plain(grouping, state, coverage.complete);
+            let partial = self.reducer.plain(grouping, state, coverage.complete)?;
+            return Ok(PartialResult { groups: others.groups + partial.groups, ..partial });
         };
         let (sample, mut replicated) = (estimator.at(coverage)?, ReplicatedGroups::default());
         let replicating = state.map(|page| {
@@ -196,7 +213,8 @@ impl AnswerBuilder {
             }
             page
         });
-        let partial = self.reducer.scaled(grouping, Box::new(replicating), (&self.analysis, &sample), self.receipt)?;
+        let partial =
+            self.reducer.scaled(grouping, Box::new(replicating), (&self.analysis, &sample), self.receipt, others)?;
         Ok(PartialResult { replicated: replicated.encode()?, ..partial })
     }
 

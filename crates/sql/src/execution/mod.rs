@@ -22,6 +22,7 @@ pub(crate) mod output;
 pub(crate) mod partial_result;
 pub(crate) mod program;
 mod reducer;
+mod refresh;
 pub(crate) mod replication;
 pub(crate) mod sample_reader;
 pub(crate) mod sampled_scan;

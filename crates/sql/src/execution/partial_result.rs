@@ -30,9 +30,34 @@ pub(crate) struct PartialResult {
     pub contenders: Vec<Contender>,
     /// An error at this cut that may not recur at the final one, such as a division by a count that is still zero.
     pub failure: Option<String>,
+    /// The hashes of the groups that an estimate shows or has judged. They stay with the reducer, for its next refresh.
+    #[serde(skip)]
+    pub leaders: Vec<u32>,
+}
+
+/// What some groups add to the counts in an estimate's partial result.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    pub groups: usize,
+    pub sampled_rows: u64,
+    pub offered: usize,
+}
+
+impl Tally {
+    pub(super) fn minus(self, part: Tally) -> Tally {
+        Tally {
+            groups: self.groups - part.groups,
+            sampled_rows: self.sampled_rows - part.sampled_rows,
+            offered: self.offered - part.offered,
+        }
+    }
 }
 
 impl PartialResult {
+    pub(super) fn tally(&self) -> Tally {
+        Tally { groups: self.groups, sampled_rows: self.sampled_rows, offered: self.scaled.offered }
+    }
+
     pub(crate) fn to_bytes(&self) -> Result<Bytes, Failure> {
         let bytes = postcard::to_stdvec(self);
         bytes.map(Bytes::from).map_err(|error| Failure::Permanent(format!("could not encode an answer: {error}")))

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
-use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill};
+use firstlight_compute::{
+    Changes, Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill,
+};
 use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Plan};
 
@@ -57,6 +59,12 @@ struct SampledProgram {
     caveats: Caveats,
 }
 
+impl SampledProgram {
+    fn aggregated<'a>(&'a self, state: Pages<'a>) -> Pages<'a> {
+        Box::new(state.map(|page| self.mapper.grouping.aggregation.aggregated(page?)))
+    }
+}
+
 impl Program for SampledProgram {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
@@ -75,11 +83,28 @@ impl Program for SampledProgram {
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
-        let state = Box::new(state.map(|page| self.mapper.grouping.aggregation.aggregated(page?)));
+        let state = self.aggregated(state);
         match self.whole_keys.as_ref().filter(|_| !coverage.complete) {
             Some(whole_keys) => whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage),
             None => self.answers.reduce(&self.mapper.grouping, state, coverage),
         }
+    }
+
+    fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<EarlyResult> {
+        match &self.whole_keys {
+            Some(_) => Ok(EarlyResult::alone(self.reduce(state, coverage)?, coverage)),
+            None => self.answers.reduce_early(&self.mapper.grouping, self.aggregated(state), coverage),
+        }
+    }
+
+    fn reduce_changes(
+        &self,
+        earlier: &EarlyResult,
+        changes: Changes<'_>,
+        coverage: &Coverage,
+    ) -> firstlight_compute::Result<Option<EarlyResult>> {
+        let changes = Changes { before: self.aggregated(changes.before), after: self.aggregated(changes.after) };
+        self.answers.reduce_changes(&self.mapper.grouping, earlier, changes, coverage)
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {

@@ -12,7 +12,7 @@ use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Pages};
 use firstlight_estimator::CutSample;
 
-use super::partial_result::{CandidateRows, PartialResult};
+use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::top_k::{TopK, TopKBuffer};
 use super::undecided::{Judge, LargestGroups};
 use crate::analysis::intervals::IntervalAnalysis;
@@ -77,6 +77,7 @@ impl Reducer {
         state: Pages<'_>,
         (analysis, sample): (&IntervalAnalysis, &CutSample<'_>),
         receipt: bool,
+        others: Tally,
     ) -> Result<PartialResult> {
         if let Some(regrouping) = &self.regrouping {
             return self.rolled_up((grouping, regrouping), state, sample, receipt);
@@ -84,7 +85,8 @@ impl Reducer {
         let aggregation = &grouping.aggregation;
         let mut best = self.top_k.start(false);
         let mut largest = self.membership.as_ref().map(|it| (it, LargestGroups::new(aggregation, it, self.reducers)));
-        let (mut groups, mut sampled_rows, mut best_plain) = (0, 0, self.top_k.start(false));
+        let (Tally { mut groups, mut sampled_rows, offered }, mut best_plain) = (others, self.top_k.start(false));
+        best.offered = offered;
         for page in state {
             let page = page?;
             groups += page.rows();
@@ -110,9 +112,11 @@ impl Reducer {
             let shown = survivors.as_ref().map(|survivors| &survivors.state);
             for page in shown.into_iter().chain([&largest.without(shown)?]) {
                 partial.contenders.extend(judge.contenders(page)?);
+                partial.leaders.extend(page.hashes());
             }
         }
         if let Some(Survivors { offered, mut rows, state }) = survivors {
+            partial.leaders.extend(state.hashes());
             let selection = analysis.selection(groups, offered > rows.count);
             (rows.carried, partial.reasons) = analysis.intervals(sample, aggregation, &state, &selection)?;
             partial.scaled = CandidateRows::new(offered, Some(rows))?;
@@ -167,7 +171,7 @@ impl Reducer {
 }
 
 /// The state of a second aggregate, as the coordinator is sent it.
-fn state_of(regrouping: &Grouping, pages: &[Page]) -> Result<CandidateRows> {
+pub(super) fn state_of(regrouping: &Grouping, pages: &[Page]) -> Result<CandidateRows> {
     CandidateRows::new(0, Some(regrouping.aggregation.combine(pages)?.batch().clone().into()))
 }
 

@@ -3,6 +3,9 @@
 //! Invariant: rows are ordered by the query's `ORDER BY` and then by every column. So the top k of the partitions' top
 //! k are the top k overall, ties included, however the rows were partitioned.
 
+use std::sync::Arc;
+
+use arrow::array::{AsArray, BooleanArray};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::LogicalPlan;
 
@@ -69,6 +72,19 @@ impl TopK {
     /// The top k of `rows`, in order.
     pub(crate) fn rank(&self, rows: &RowBatch, exact: bool) -> Result<RowBatch> {
         self.order.first(rows, self.length(exact))
+    }
+
+    /// Whether the `new` top k has as many rows as the `old`, and none that is behind all of those.
+    pub(super) fn is_as_good(&self, new: RowBatch, old: RowBatch) -> Result<bool> {
+        let (length, has_as_many) = (old.count, new.count == old.count);
+        let marked = |(rows, is_old): (RowBatch, bool)| RowBatch {
+            carried: vec![Arc::new(BooleanArray::from(vec![is_old; rows.count]))],
+            ..rows
+        };
+        let both = RowBatch::concat(&[(new, false), (old, true)].map(marked))?;
+        let Some(both) = both.filter(|_| has_as_many && length > 0) else { return Ok(false) };
+        // The sort is stable, so of two equal rows the old one is last.
+        Ok(self.order.first(&both, both.count)?.carried[0].as_boolean().value(both.count - 1))
     }
 
     /// The answer's row count given `offered` input rows, if it follows from the limits alone.

@@ -6,6 +6,7 @@ mod editions;
 mod mixed;
 mod planning;
 mod proportions;
+mod refresh;
 mod repeatable;
 mod stages;
 mod unknowns;

@@ -20,6 +20,7 @@ use std::borrow::Cow;
 
 use arrow::array::{ArrayData, ArrayRef, AsArray, make_array};
 use arrow::buffer::ScalarBuffer;
+use arrow::compute::kernels::numeric::neg;
 use arrow::datatypes::{DataType, Int64Type};
 
 pub(super) use self::rows::{GroupedRows, Selection};
@@ -165,6 +166,15 @@ impl State {
             State::Sum(sum) => sum.addend.to_floats(column, |_| 1.0),
             State::Values { .. } => floats(&values::Lists::new(column).lengths()),
             _ => floats(column.as_primitive::<Int64Type>().values()),
+        }
+    }
+
+    /// The column that takes this one's rows out of any that it is merged with, if there is one.
+    pub fn negated(&self, column: &ArrayRef) -> Option<ArrayRef> {
+        match self {
+            State::Sum(_) if *column.data_type() == DataType::Binary => sum::negated_exactly(column),
+            State::Count(_) | State::Sum(_) => neg(column).ok(),
+            _ => None,
         }
     }
 

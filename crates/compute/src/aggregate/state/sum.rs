@@ -203,6 +203,18 @@ impl Sum {
     }
 }
 
+/// The negative of each exact sum, if all are finite.
+pub(super) fn negated_exactly(column: &ArrayRef) -> Option<ArrayRef> {
+    let (mut adder, mut bytes, mut ends) = (Adder::new(), Vec::new(), Vec::new());
+    for sum in binary_rows(&[column]).into_iter().map(ExactNumber) {
+        sum.places()?;
+        sum.digits().for_each(|(place, digit)| adder.add_at(place, -digit));
+        adder.drain_into(&mut bytes);
+        ends.push(bytes.len());
+    }
+    binary_of(&ends, bytes).ok()
+}
+
 /// Each group's sum. With `codes`, `values` is a dictionary; without, it has a value for each row.
 fn add_integers<V: Copy + Into<i128>>(values: &[V], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Vec<i128> {
     // Only the discard group's sum can wrap, since any value may lie under a NULL.
