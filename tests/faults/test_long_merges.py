@@ -17,12 +17,6 @@ TRIAL_CPU_S = 60
 
 
 @pytest.mark.measured
-# It cannot be strict, since some runs never meet the long step.
-@pytest.mark.xfail(
-    reason="journal/bugs/jobs-large-distinct-count-keeps-its-thread.md",
-    raises=pytest.RaisesExc(AssertionError, match="waited too long"),
-    strict=False,
-)
 def test_a_large_distinct_count_gives_up_its_thread(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, threads=1, memory="2GiB") as cluster:
         for name, rows in {"a": 4_000_000, "b": 600}.items():

@@ -98,11 +98,14 @@ fn rank_by_bitmap(bits: &mut [u32], highest: u32) -> Vec<u32> {
         set_before[word] = count;
         count += bitmap[word].count_ones();
     }
-    let mut last_rows = vec![0; count as usize];
-    for (row, bit) in bits.iter_mut().enumerate() {
+    for bit in &mut *bits {
         let word = *bit as usize / 64;
         *bit = set_before[word] + (bitmap[word] & ((1 << (*bit % 64)) - 1)).count_ones();
-        last_rows[*bit as usize] = row as u32;
+    }
+    // In the loop above, each load would have to wait until the address of this store was known.
+    let mut last_rows = vec![0; count as usize];
+    for (row, &rank) in bits.iter().enumerate() {
+        last_rows[rank as usize] = row as u32;
     }
     last_rows
 }

@@ -21,6 +21,9 @@ const DIRECT_SLOTS_PER_ROW: u64 = 2;
 /// Hashing is given up at this many groups. Up to there its table stays in the processor's nearer caches.
 const MAX_HASHED_GROUPS: usize = 1 << 12;
 
+/// How many rows are looked at to foresee that.
+const PROBED_ROWS: usize = 1 << 10;
+
 /// The slots in the cache of recent keys. It is tried on as many rows, and given up if under a third of those hit.
 const CACHE_SLOTS: usize = 1 << 13;
 
@@ -44,6 +47,9 @@ impl Groups {
             return Some(Groups { codes, representatives: vec![0], sizes: vec![rows as u32] });
         };
         let may_cache = keys.iter().any(Column::is_of_strings);
+        if !may_cache && keys.iter().any(has_many_values) {
+            return None;
+        }
         let pack = |codes: Codes, key| codes.pack(Codes::of(key, may_cache)?, may_cache);
         let mut codes = others.iter().try_fold(Codes::of(first, may_cache)?, pack)?;
         if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
@@ -69,6 +75,20 @@ impl Groups {
         codes.iter_mut().for_each(|code| *code = place_of_code[*code as usize]);
         (codes, sizes)
     }
+}
+
+/// Whether a few of a key's rows show that its values are too far apart to index, and probably too many to hash.
+fn has_many_values(key: &Column) -> bool {
+    let rows = key.words.len();
+    if rows < 4 * MAX_HASHED_GROUPS {
+        return false;
+    }
+    let mut probed = Vec::from_iter(key.words.iter().step_by(rows / PROBED_ROWS));
+    probed.sort_unstable();
+    let seen = |times: usize| probed.chunk_by(PartialEq::eq).filter(|equal| equal.len() == times).count();
+    // Chao's estimate of how many values the probe has missed.
+    let missed = seen(1).pow(2) / (2 * seen(2) + 2);
+    missed > MAX_HASHED_GROUPS && probed[probed.len() - 1].abs_diff(*probed[0]) > DIRECT_SLOTS_PER_ROW * rows as u64
 }
 
 /// A code for each row, each less than `span`.

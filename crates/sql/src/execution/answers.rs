@@ -3,7 +3,7 @@
 //! Invariant: an error over part of the input costs only that early answer, and never fails the job.
 
 use bytes::Bytes;
-use firstlight_compute::{Coverage, Pages, Precision, ProgramAnswer, ResultSpill};
+use firstlight_compute::{Coverage, Pages, Precision, ProgramAnswer, ResultSpill, budget};
 use firstlight_estimator::{Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
 use firstlight_model::api::Column;
 use firstlight_model::{Failure, Plan};
@@ -148,6 +148,8 @@ impl AnswerBuilder {
         partitions: &[Bytes],
         coverage: &Coverage,
     ) -> firstlight_compute::Result<ProgramAnswer> {
+        // Each is copied once as it is read, and once more for its rows.
+        budget::reserve_if_large(2 * partitions.iter().map(Bytes::len).sum::<usize>())?;
         let partials = partitions
             .iter()
             .map(|bytes| PartialResult::from_bytes(bytes))

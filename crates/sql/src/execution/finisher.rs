@@ -6,7 +6,7 @@
 use arrow::array::RecordBatch;
 use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::LogicalPlan;
-use firstlight_compute::Page;
+use firstlight_compute::{HashRange, Page, budget};
 
 use super::partial_result::CandidateRows;
 use super::reducer::Reducer;
@@ -14,6 +14,9 @@ use super::top_k::ROWS_IN_AN_ESTIMATE;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::{Grouping, Operator, RowBatch, Sink, local};
+
+/// A second aggregate's state is merged this many groups at a time, so that only its top k is ever held whole.
+const GROUPS_IN_A_STEP: usize = 1 << 16;
 
 /// Runs one of the coordinator's operators on its inputs, as [`local::apply`] does.
 pub(crate) type Apply<'a> = &'a mut dyn FnMut(&LogicalPlan, Vec<RowBatch>) -> Result<RowBatch>;
@@ -66,8 +69,17 @@ impl Finisher {
         let as_page = |rows: RowBatch| {
             Ok(Page::new(RecordBatch::try_new(regrouping.aggregation.schema().clone(), rows.columns)?))
         };
-        let rows = regrouping.finalize(&batches.into_iter().map(as_page).collect::<Result<Vec<_>>>()?)?;
-        self.finalize(reducer, &rows, rows.count, exact, apply)
+        let pages = batches.into_iter().map(as_page).collect::<Result<Vec<_>>>()?;
+        let steps = pages.iter().map(Page::rows).sum::<usize>().div_ceil(GROUPS_IN_A_STEP) as u32;
+        let mut best = reducer.top_k.start(exact);
+        for step in 0..steps {
+            let pieces = Vec::from_iter(pages.iter().map(|page| page.within(HashRange::of(step, steps))));
+            best.offer(regrouping.evaluate(&regrouping.aggregation.combine(&pieces)?)?, Ok)?;
+            budget::reserve_if_large(best.held_bytes)?;
+        }
+        let offered = best.offered;
+        let rows = best.into_rows()?.map_or_else(|| regrouping.finalize(&[]), Ok)?;
+        self.finalize(reducer, &rows, offered.max(rows.count), exact, apply)
     }
 
     /// The answer when no partition has a group. An aggregate without keys returns one row even then.

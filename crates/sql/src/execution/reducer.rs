@@ -9,7 +9,8 @@ use arrow::compute::{sort_to_indices, take};
 use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
 use firstlight_compute::aggregate::Aggregation;
-use firstlight_compute::{Page, Pages};
+use firstlight_compute::runs::used_bytes;
+use firstlight_compute::{Page, Pages, budget};
 use firstlight_estimator::CutSample;
 
 use super::partial_result::{CandidateRows, PartialResult, Tally};
@@ -18,9 +19,14 @@ use super::undecided::{Judge, LargestGroups};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::membership::Membership;
 use crate::analysis::split::PlanSplit;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::operators::limits::{MAX_BYTES, too_many_rows};
 use crate::operators::{Grouping, Pipeline, RowBatch};
+
+/// All the partitions' state of a second aggregate may take one of this many parts of a node's memory.
+const NODE_PARTS_FOR_REGROUPED: u32 = 4;
+/// However many the partitions, each may take the share of one in this many, since a few large groups fall unevenly.
+const UNEVEN_PARTITIONS_MAX: u32 = 32;
 
 /// The reduce task's part of a single-stage query.
 pub(crate) struct Reducer {
@@ -58,10 +64,8 @@ impl Reducer {
                 Some(regrouping) => regrouping.fold(&mut regrouped, &rows),
                 None => best.offer(rows, Ok),
             })?;
-            self.check_size(
-                best.held_bytes
-                    + regrouped.iter().map(|page| RowBatch::from(page.batch().clone()).bytes()).sum::<usize>(),
-            )?;
+            self.check_size(best.held_bytes)?;
+            self.check_regrouped(&regrouped)?;
         }
         let plain = match &self.regrouping {
             Some(regrouping) => state_of(regrouping, &regrouped)?,
@@ -149,6 +153,19 @@ impl Reducer {
 
     fn check_size(&self, bytes: usize) -> Result<()> {
         if bytes > self.max_bytes { Err(too_many_rows()) } else { Ok(()) }
+    }
+
+    /// Fails if the coordinator could not hold as much of a second aggregate's state from every partition. Partial results
+    /// arrive there outside any query's budget, so they must be stopped here.
+    fn check_regrouped(&self, pages: &[Page]) -> Result<()> {
+        let parts = NODE_PARTS_FOR_REGROUPED * self.reducers.min(UNEVEN_PARTITIONS_MAX);
+        let of_node = budget::node_limit_bytes().map_or(u64::MAX, |bytes| bytes / u64::from(parts));
+        if pages.iter().map(used_bytes).sum::<u64>() <= of_node.min(self.max_bytes as u64) {
+            return Ok(());
+        }
+        Err(Error::refusal(
+            "The second aggregate is too large for one node; spread it with a lower --small-rows, or raise --memory",
+        ))
     }
 
     /// Offers a page's `groups` to the top-k. Those that it keeps carry their aggregate state, to compute intervals

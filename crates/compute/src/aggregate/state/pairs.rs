@@ -3,6 +3,10 @@
 //! Invariant: a pair is its group, followed by its word's distance from the least. So pairs sort by group, and then as
 //! their values do, and those of the discard group come last.
 
+use std::hint::select_unpredictable;
+
+use firstlight_storage::simd;
+
 use crate::aggregate::arrays::close_empty_rows;
 use crate::aggregate::radix;
 
@@ -28,7 +32,7 @@ pub(super) fn distinct(
     groups: usize,
     counted: bool,
 ) -> Option<DistinctWords> {
-    let last_route = u64::from(routes.iter().copied().fold(0, u32::max));
+    let last_route = u64::from(simd::bounds(routes).map_or(0, |(_, last)| last));
     let word_bits = bits_of(greatest.abs_diff(least));
     let bits = bits_of(last_route) + word_bits;
     if bits > MAX_PAIR_BITS {
@@ -58,16 +62,24 @@ fn bits_of(number: u64) -> u32 {
 }
 
 fn by_bitmap(pairs: impl ExactSizeIterator<Item = u64>, span: u64) -> Vec<u64> {
-    let mut distinct = Vec::with_capacity(pairs.len().min(span as usize));
-    let mut bitmap = vec![0u64; span.div_ceil(64) as usize];
+    let mut bitmap = vec![0u64; span.div_ceil(64) as usize + 1];
+    let mut places = vec![0u32; pairs.len().min(bitmap.len()) + 1];
     pairs.for_each(|pair| bitmap[(pair / 64) as usize] |= 1 << (pair % 64));
-    for (mut bits, place) in bitmap.into_iter().zip(0u64..) {
-        while bits != 0 {
-            distinct.push(place * 64 + u64::from(bits.trailing_zeros()));
-            bits &= bits - 1;
-        }
+    // Whether a word has a bit, or one more, is unpredictable. So neither loop branches on it.
+    let mut words = 0;
+    for (place, &bits) in bitmap.iter().enumerate() {
+        places[words] = place as u32;
+        words += usize::from(bits != 0);
     }
-    distinct
+    let words = Vec::from_iter(places[..=words].iter().map(|&place| bitmap[place as usize]));
+    let (mut word, mut bits) = (0, words[0]);
+    let next = |_| {
+        let (pair, rest) = (u64::from(places[word]) * 64 + u64::from(bits.trailing_zeros()), bits & (bits - 1));
+        bits = select_unpredictable(rest == 0, words[word + 1], rest);
+        word += usize::from(rest == 0);
+        pair
+    };
+    (0..words.iter().map(|bits| bits.count_ones()).sum::<u32>()).map(next).collect()
 }
 
 fn by_sorting<T>(mut pairs: Vec<T>, bits: u32, counted: bool) -> (Vec<u64>, Option<Vec<i64>>)

@@ -1,9 +1,14 @@
 //! Merges sorted lists that have no repeats into one such list.
 
+use std::array;
 use std::hint::select_unpredictable;
 
 /// When one list is this many times as long as the other, copying stretches of it beats comparing every entry.
 const SKEWED_LENGTH_RATIO: usize = 16;
+
+/// Two lists of at least this length are merged in so many parts at once.
+const INTERLEAVED_LENGTH_MIN: usize = 128;
+const INTERLEAVED_PARTS: usize = 3;
 
 /// An entry of a sorted list: a value, alone or with a count.
 pub(super) trait ListEntry: Copy + Default {
@@ -98,20 +103,51 @@ fn union_of_two<E: ListEntry>(a: &[E], b: &[E], out: &mut Vec<E>) {
     if short.len() * SKEWED_LENGTH_RATIO < long.len() {
         return insert(short, long, out);
     }
-    let (mut in_a, mut in_b) = (0, 0);
-    let mut end = out.len();
-    out.resize(end + a.len() + b.len(), E::default());
-    // Which list is ahead is unpredictable, so the loop does not branch on it.
-    while in_a < a.len() && in_b < b.len() {
-        let (x, y) = (a[in_a], b[in_b]);
-        out[end] = x.first(y);
-        end += 1;
-        in_a += usize::from(x.value() <= y.value());
-        in_b += usize::from(y.value() <= x.value());
+    let start = out.len();
+    out.resize(start + a.len() + b.len(), E::default());
+    let end = match short.len() {
+        ..INTERLEAVED_LENGTH_MIN => interleaved::<1, E>(short, long, &mut out[start..]),
+        _ => interleaved::<INTERLEAVED_PARTS, E>(short, long, &mut out[start..]),
+    };
+    out.truncate(start + end);
+}
+
+/// Writes the union of two lists to the start of `out`, and returns its length. They are cut into `N` parts at the same
+/// values, and the parts take turns, since each step of one merge must wait for its last.
+fn interleaved<const N: usize, E: ListEntry>(a: &[E], b: &[E], out: &mut [E]) -> usize {
+    let cut = |part: usize| match part {
+        0 => (0, 0),
+        _ if part == N => (a.len(), b.len()),
+        _ => (part * a.len() / N, b.partition_point(|entry| entry.value() < a[part * a.len() / N].value())),
+    };
+    let (starts, ends): ([_; N], [_; N]) = (array::from_fn(cut), array::from_fn(|part| cut(part + 1)));
+    // For each part, the next place in `a`, in `b` and in `out`.
+    let mut cursors = starts.map(|(in_a, in_b)| (in_a, in_b, in_a + in_b));
+    // Which list is ahead is unpredictable, so this does not branch on it.
+    let step = |(in_a, in_b, in_out): &mut (usize, usize, usize), out: &mut [E]| {
+        let (x, y) = (a[*in_a], b[*in_b]);
+        out[*in_out] = x.first(y);
+        *in_out += 1;
+        *in_a += usize::from(x.value() <= y.value());
+        *in_b += usize::from(y.value() <= x.value());
+    };
+    let sure_steps = |cursor: &(usize, usize, usize), end: (usize, usize)| (end.0 - cursor.0).min(end.1 - cursor.1);
+    while let Some(steps @ 1..) = (0..N).map(|part| sure_steps(&cursors[part], ends[part])).min() {
+        (0..steps).for_each(|_| cursors.iter_mut().for_each(|cursor| step(cursor, out)));
     }
-    out.truncate(end);
-    out.extend_from_slice(&a[in_a..]);
-    out.extend_from_slice(&b[in_b..]);
+    let mut length = 0;
+    for ((mut cursor, start), end) in cursors.into_iter().zip(starts).zip(ends) {
+        while sure_steps(&cursor, end) > 0 {
+            step(&mut cursor, out);
+        }
+        out.copy_within(start.0 + start.1..cursor.2, length);
+        length += cursor.2 - (start.0 + start.1);
+        for rest in [&a[cursor.0..end.0], &b[cursor.1..end.1]] {
+            out[length..][..rest.len()].copy_from_slice(rest);
+            length += rest.len();
+        }
+    }
+    length
 }
 
 /// The union of a short list and a much longer one, which is copied in stretches.

@@ -45,6 +45,22 @@ fn distinct_values_of_any_range_are_counted_and_ranked() {
 }
 
 #[test]
+fn a_chunk_that_is_grouped_in_steps_gives_the_same_page() {
+    let aggregation = Aggregation::new(&[Int64], &[call(Function::Sum, &Int64, &Int64)]).unwrap();
+    let values = array(Int64Array::from_iter_values(0..1_500_000));
+    let keys = array(Int64Array::from_iter_values((0..1_500_000).map(|row| row % 1_200_000 * 99)));
+    let [at_once, in_steps] = [1_500_000, 100_000].map(|rows| {
+        let mut grouper = aggregation.grouper();
+        for start in (0..keys.len()).step_by(rows) {
+            grouper.update(rows, &[keys.slice(start, rows)], &[values.slice(start, rows)], &[]).unwrap();
+            grouper.mark_retired(&(start..start + rows).map(|row| row % 7 == 0).collect());
+        }
+        grouper.finish(None).unwrap()
+    });
+    assert!(at_once.rows() == 1_200_000 && in_steps == at_once);
+}
+
+#[test]
 fn so_many_keys_that_hashes_collide_each_keep_their_least_string() {
     let mut random = StdRng::seed_from_u64(2);
     let strings = [None, Some(""), Some("express"), Some("express\0"), Some("é"), Some("fifteen letters")];

@@ -27,7 +27,8 @@ const LONGEST_LIST: u64 = 50_000_000;
 /// The limit for a percentile, whose list also holds counts and keeps growing, since its values are seldom ids.
 const LONGEST_RANKED_LIST: u64 = 8_000_000;
 
-/// The most groups that a branch of a `UNION ALL` may send to the coordinator, which merges them for every estimate.
+/// The most groups that a second aggregate, or a branch of a `UNION ALL`, may send to the coordinator. That merges a copy
+/// from every partition for every estimate, and cannot spill them.
 const MAX_GATHERED_GROUPS: u64 = 1_000_000;
 
 /// The choices that need a planning sample. They are made at submission and stored in the plan, so that every node lays
@@ -136,9 +137,10 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     if split.grouping.is_none() {
         return Ok(true);
     }
+    let most = if regroups { options.small_rows.unwrap_or(MAX_GATHERED_GROUPS) } else { small };
     let look = || {
         let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(false) };
-        Ok(groups_reaching_coordinator(&planning_sample)? > small)
+        Ok(groups_reaching_coordinator(&planning_sample)? > most)
     };
     Ok(within_time_limit(look)?.unwrap_or(true))
 }
