@@ -24,6 +24,8 @@ BENCHMARKS = {
     "peers": Benchmark("peers", "the CPU for exact answers, beside DuckDB and ClickHouse", ("install-clickhouse",)),
     "layouts": Benchmark("layouts", "the wait, the cost of a sample and the honesty gate, on each of five layouts"),
     "narrowing": Benchmark("narrowing", "how intervals narrow after the sample, and what that costs exact answers"),
+    "usable-rows": Benchmark("usable_rows", "the rows that 200 questions read until their estimates are usable"),
+    "first-try": Benchmark("first_try", "when `sql --table`, with no sample, has a usable estimate of the main job"),
     "ids": Benchmark("ids", "distinct counts, self-joins, windows and lookups by id, from the samples of ids"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
