@@ -6,8 +6,8 @@
 | Wrong answers | 198 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 108 | 29 |
-| **All** | 413 | 30 |
+| Other broken promises | 109 | 28 |
+| **All** | 414 | 29 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -370,7 +370,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [After its first minute, `cluster up` on Ray returns as soon as one node answers, or says that Ray did not answer](clients-ray-up-ends-early.md) | fixed | new |
 | [The terminal shows an estimate's maximum of text or time as if it were final](clients-text-so-far.md) | fixed | clients 17 |
 | [Appending a tiny file ended the intervals of every sum over a sampled text table](estimates-lost-census.md) | fixed | new |
-| [`avg(epoch(b - a - grace))` has no interval from blocks, if `grace` may have months](estimates-none-for-a-difference-less-an-interval.md) | **open** | new |
+| [`avg(epoch(b - a - grace))` has no interval from blocks, if `grace` may have months](estimates-none-for-a-difference-less-an-interval.md) | fixed | new |
 | [An estimate that is made again after a takeover can, very rarely, differ in a last digit from the one of the same `seq`](estimates-one-seq-two-versions.md) | **open** | suite 5 |
 | [Rows of a skipped block failed a query, if that block was wholly in the sample](estimates-skipped-block-in-sample.md) | fixed | samples 13 |
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |

@@ -1,6 +1,6 @@
 # `avg(epoch(b - a - grace))` has no interval from blocks, if `grace` may have months
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](sql-months-beside-a-difference.md)
@@ -9,8 +9,8 @@
 **How it showed.** With `(SELECT INTERVAL 1 HOUR)` or `INTERVAL 1 MONTH` as `grace`, each estimate says that nothing bounds an unread row. The build
 before the fix gives intervals. The exact answer is not affected.
 
-**Cause.** The result is now an `INTERVAL`, and `analysis/interval_arithmetic.rs` seems to have no bounds for its `epoch`.
+**Cause.** The result is now an `INTERVAL`, and `analysis/interval_arithmetic.rs` had no bounds for its `epoch`.
 
-**Tried.** Nothing yet.
+**Fix.** An interval's range was already in seconds, with 28 to 31 days for a month, so `epoch` passes it on.
 
 **Cost.** None.

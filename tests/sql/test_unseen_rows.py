@@ -11,7 +11,6 @@ import pyarrow as pa
 import pytest
 
 from support import data
-from support.bugs import known_bug
 from support.cluster import Cluster
 from support.events import estimates
 from support.seeded_jobs import DRAG, ROWS, SEEDS, JobsGate, add, early, exact, misses, write
@@ -340,18 +339,7 @@ def test_no_interval_of_a_count_lies_below_what_has_been_counted(cluster, tmp_pa
         assert all(intervals["n"][1] >= counted[row["k"]] for row, intervals in cells if intervals)
 
 
-@pytest.mark.parametrize(
-    "grace",
-    [
-        "INTERVAL 1 HOUR",
-        pytest.param(
-            "(SELECT INTERVAL 1 HOUR)",
-            marks=known_bug(
-                "estimates-none-for-a-difference-less-an-interval", raises=AssertionError, match="Nothing bounds"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("grace", ["INTERVAL 1 HOUR", "(SELECT INTERVAL 1 HOUR)", "INTERVAL 1 MONTH"])
 def test_a_difference_of_times_less_an_interval_is_bounded(cluster, tmp_path, grace):
     k = np.random.default_rng(12).integers(0, 5, ROWS)
     a, b = (pa.array(seconds * 10**6, pa.timestamp("us")) for seconds in (k, 9000 + 60 * k))

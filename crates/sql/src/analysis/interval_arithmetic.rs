@@ -125,7 +125,7 @@ pub(super) fn function(name: &str, unit: Option<&str>, arguments: &[ValueRange])
             let ordinary = vec![ValueRange::of([2.0]); arguments.len()];
             if function(name, unit, &ordinary) == ValueRange::ANY { ValueRange::ANY } else { ValueRange::EMPTY }
         }
-        ("comparable" | "length_of" | "to_timestamp" | "from_seconds" | "days_and_hours", &[value]) => value,
+        ("comparable" | "epoch" | "length_of" | "to_timestamp" | "from_seconds" | "days_and_hours", &[value]) => value,
         // A single-precision float keeps only six digits.
         (_, &[value]) if numeric::is_cast(name) => {
             rounded(at_corners(value, ValueRange::of([1.0 - 1e-5, 1.0 + 1e-5]), |a, b| a * b), 1e-12)
