@@ -141,12 +141,12 @@ impl SampleReader {
 /// The number that a drawn row's random group has in the lowest level. It follows from the row's whole key if it has one,
 /// and otherwise from its address, so it is the same whether the row is read from the sample or from the table.
 fn unit_of(design: &SampleDesign, own_block: BlockId, position: u64, key_byte: Option<u8>) -> BlockId {
-    let of_address = mix(mix(design.seed, own_block.into()), position);
+    let of_address = || mix(mix(design.seed, own_block.into()), position);
     match key_byte {
         // A rank's high bits decide its level, so its low ones are free to pick a random group.
         Some(byte) => replicate_number(0, byte.into()),
-        None if design.key.is_some() => single_row_number(0, of_address),
-        None => replicate_number(0, of_address),
+        None if design.key.is_some() => single_row_number(0, of_address()),
+        None => replicate_number(0, of_address()),
     }
 }
 

@@ -3,6 +3,7 @@
 //! Every job that starts with the sample needs this mask for every block. Hashing each row's address takes about as long
 //! as a simple query's filter does, so the mask is cached as if it were one more decoded column, at a bit a row.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
@@ -47,20 +48,24 @@ impl Sample {
         if table.format() != Format::Parquet {
             return Ok(UnsampledRows(Mask::Streamed(draw()?)));
         }
-        // Ranks follow from the path below the table's folder, or from the key as it is decoded.
-        let layout = &table.index.layout;
-        let path = &layout.file_of(block).path;
-        let key_column = self.design().key.as_ref().and_then(|key| table.caches.column_digests.get(key.column));
-        let extremes =
-            self.source_of(block).filter(|_| self.extreme_row_count(block) > 0).map(|(segment, _)| segment.id());
-        let inputs = ("unsampled", self.design(), path, key_column, extremes, leaves_extremes_in_table);
-        let entry = table.derived_entry(block, inputs);
+        let entry = table.derived_entry(block, ("unsampled", self.draw_inputs(table, block)));
         if let Some(mask) = entry.and_then(|(cache, key)| cache.derived(key, BlockKind::Table)) {
             return Ok(UnsampledRows(Mask::Whole(mask.as_boolean().clone())));
         }
         let mask = draw()?.next_unsampled(table.weight(block) as usize);
         entry.into_iter().for_each(|(cache, key)| cache.insert_derived(key, BlockKind::Table, Arc::new(mask.clone())));
         Ok(UnsampledRows(Mask::Whole(mask)))
+    }
+
+    /// All that decides which of a block's rows the sample holds, as part of a key in the cache.
+    pub(super) fn draw_inputs(&self, table: &Table, block: BlockId) -> impl Hash {
+        // Ranks follow from the path below the table's folder, or from the key as it is decoded.
+        let layout = &table.index.layout;
+        let path = &layout.file_of(block).path;
+        let key_column = self.design().key.as_ref().and_then(|key| table.caches.column_digests.get(key.column));
+        let extremes =
+            self.source_of(block).filter(|_| self.extreme_row_count(block) > 0).map(|(segment, _)| segment.id());
+        (self.design(), path, key_column, extremes, self.leaves_extremes_in_table)
     }
 }
 
