@@ -45,7 +45,7 @@ def early_answers(cluster_on, sql: str) -> list[dict]:
             """SELECT service, count(*) AS n, arg_max(charge, scan_time) AS a, mode(depot) AS b,
                 len(list(weight_kg)) AS c,
             regr_slope(charge, weight_kg) AS d FROM scans GROUP BY 1""",
-            {"a", "b", "c", "d"},
+            {"a", "b", "c"},
         ),
         ("SELECT DISTINCT ON (service) service, charge FROM scans ORDER BY service, scan_time", {"charge"}),
         (QUERIES["latest_status_max_by"], {"status", "n"}),
@@ -66,6 +66,7 @@ def test_a_scaled_total_is_not_mixed_with_a_list_so_far(cluster_on, oracle):
     ("sql", "column"),
     [
         (QUERIES["asof_fuel_surcharge"], "surcharge"),
+        ("SELECT service, regr_slope(charge, weight_kg) AS slope FROM scans GROUP BY 1", "slope"),
         (QUERIES["thresholds_unnest"], "share"),
         ("FROM (SELECT event, service FROM scans) PIVOT (count(*) FOR service IN ('ground'))", "ground"),
         ("SELECT name, avg(v) AS mean FROM scans UNPIVOT (v FOR name IN (weight_kg, charge)) GROUP BY 1", "mean"),

@@ -9,9 +9,10 @@ import pytest
 from support import data
 from support.accuracy import GATE_RUNS, Gate, Truth
 from support.cluster import Cluster
-from support.events import Event, estimates, final
+from support.events import estimates, final
 from support.oracle import Oracle
 from support.pause_points import between_cuts
+from support.seeded_jobs import widths
 from support.tables import Tables
 from support.workload import Query
 
@@ -37,11 +38,6 @@ def tables(made_once) -> Tables:
         return {name: data.write_parquet_folder(folder / name, data.select(sql), 2000) for name, sql in queries.items()}
 
     return made_once("narrowing", write)
-
-
-def widths(estimate: Event) -> dict[tuple, float]:
-    cells = zip(estimate["rows"], estimate["intervals"], strict=True)
-    return {(row["k"], name): high - low for row, of_row in cells for name, (low, high) in of_row.items()}
 
 
 @pytest.mark.parametrize(

@@ -46,6 +46,11 @@ def early(events: list[dict]) -> list[dict]:
     return [event for event in events if event["type"] in ("estimate", "stopped")]
 
 
+def widths(estimate: dict) -> dict[tuple, float]:
+    cells = zip(estimate["rows"], estimate["intervals"], strict=True)
+    return {(row["k"], name): high - low for row, of_row in cells for name, (low, high) in of_row.items()}
+
+
 def misses(answer: dict, truth: dict) -> list[tuple[float, str]]:
     """For each interval, how many half-widths its middle is from the exact value, and the same in words."""
     found = []

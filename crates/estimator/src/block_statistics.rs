@@ -21,8 +21,9 @@ use super::floats::failure;
 pub struct BlockStatistics {
     /// Those of the query's keys and filters that depend on a single column.
     pub expressions: Vec<ExpressionBounds>,
-    /// The bounds of each call's argument, by the call's position. A sum, mean or variance with none gets no interval.
-    pub arguments: BTreeMap<usize, ArgumentBounds>,
+    /// The bounds of each call's arguments, by the call's position and then the argument's. Without them, only a count
+    /// gets an interval.
+    pub arguments: BTreeMap<(usize, usize), ArgumentBounds>,
     /// How many rows can reach the aggregate.
     pub rows: RowBounds,
     /// The stretches of blocks within which all bounds are the same.
@@ -49,6 +50,9 @@ impl ZonePieces {
 
 /// Gives a range that holds every value which a call's argument has in one of the table's blocks.
 pub type ArgumentBounds = Arc<dyn Fn(BlockId) -> ValueRange + Send + Sync>;
+
+/// The range of each argument over many blocks, keyed as [`BlockStatistics::arguments`] is.
+pub(super) type ArgumentRanges = BTreeMap<(usize, usize), ValueRange>;
 
 /// A closed range of numbers. An end that is not known is infinite, and neither is ever NaN.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -145,7 +149,7 @@ impl BlockStatistics {
     }
 
     /// The range of each call's argument over all of `blocks`.
-    pub(super) fn ranges_in(&self, blocks: &BlockSet) -> BTreeMap<usize, ValueRange> {
+    pub(super) fn ranges_in(&self, blocks: &BlockSet) -> ArgumentRanges {
         let range = |bounds: &ArgumentBounds| {
             self.zones.split(blocks).map(|it| bounds(it.start)).fold(ValueRange::EMPTY, ValueRange::hull)
         };

@@ -6,6 +6,9 @@ use firstlight_compute::Result;
 /// A group counts toward an answer's precision if it has this share of the rows.
 pub const MIN_GROUP_SHARE: f64 = 0.001;
 
+/// With fewer observed blocks, the sample could well miss a tenth of the table that differs from the rest.
+pub(super) const MIN_BLOCKS_FOR_INTERVALS: usize = 16;
+
 /// A column of the answer that uses at least one aggregate call.
 pub struct OutputColumn<'a> {
     /// The column's name.

@@ -3,16 +3,14 @@
 //! Invariant: each block in the cut counts either in the take-all stratum, at its own weight, or in a sampling frame,
 //! where it is scaled up. It never counts in both.
 
-use std::collections::BTreeMap;
-
 use arrow::array::{Array, ArrayRef, Float64Array};
 use firstlight_compute::aggregate::{
-    Aggregation, READ_WHOLE, RETIRED, independent_rows, is_level_totals, level_number,
+    Aggregation, Formula, GroupCensus, READ_WHOLE, RETIRED, independent_rows, is_level_totals, level_number,
 };
 use firstlight_compute::{Coverage, Page, Result};
 use firstlight_model::{BlockId, Chunk, Cut, Level};
 
-use super::block_statistics::{RowBounds, ValueRange};
+use super::block_statistics::{ArgumentRanges, RowBounds, ValueRange};
 use super::estimator::{Estimator, Population, RowDesign};
 use super::floats::{from_floats, round_to_bits, to_floats};
 use super::frame::SamplingFrame;
@@ -36,7 +34,7 @@ pub struct CutSample<'a> {
     /// Present if those levels hold whole keys.
     pub(super) keys: Option<&'a KeyDesign>,
     /// The range of each call's argument in the rows that are scaled up.
-    ranges: Option<&'a BTreeMap<usize, ValueRange>>,
+    ranges: Option<&'a ArgumentRanges>,
     pub(super) row_bounds: RowBounds,
     stratification: Option<&'a Strata>,
     pub(super) until_error: Option<f64>,
@@ -57,6 +55,8 @@ pub struct CutSample<'a> {
     pub(super) largest_unread_stratum: f64,
     /// Whether the index shows a key that no block in the cut can hold.
     pub(super) lacks_outlying_key: bool,
+    /// Whether the cut holds all of a [census](super::census).
+    has_census: bool,
 }
 
 /// The additive measures of some groups, by measure and then by group.
@@ -185,6 +185,7 @@ impl<'a> CutSample<'a> {
             evenness,
             largest_unread_stratum,
             lacks_outlying_key: population.outlying_keys.is_any_unread(&coverage.cut),
+            has_census: estimator.census.as_ref().is_some_and(|it| it.is_complete(&estimator.scan, &coverage.cut)),
         }
     }
 
@@ -196,13 +197,21 @@ impl<'a> CutSample<'a> {
         self.estimate_percentiles(aggregation, page, &mut values)?;
         let frames = self.frames(&keys, page.rows())?;
         let weighted = self.is_reweighted().then(|| self.totals(aggregation, page, &frames).weighted);
+        let census = self.census(aggregation, page);
+        let rows_read = if self.has_census { aggregation.totals(page).swap_remove(0) } else { Vec::new() };
         // While some take-all blocks are unread, they are assumed to be like the sampled ones.
         let for_unread_take_all = 1.0 + self.unread_take_all_weight as f64 / self.scan.whole.weight;
         for (value, formula) in values.iter_mut().zip(aggregation.formulas()) {
             let Some(formula) = formula.filter(|formula| formula.is_total() || weighted.is_some()) else { continue };
             let so_far = to_floats(value)?;
             let estimates = frames.iter().enumerate().map(|(row, frame)| {
-                let scale = if formula.is_total() { frame.scale() * for_unread_take_all } else { 1.0 };
+                let scale = match census.get(row).zip(weighted.as_ref()) {
+                    Some((group, _)) if group.rows == rows_read[row] => return so_far.value(row),
+                    Some((group, _)) if formula == (Formula::Count { count: 0 }) => return group.rows,
+                    _ if !formula.is_total() => 1.0,
+                    Some((group, totals)) => group.rows / totals[0][row],
+                    None => frame.scale() * for_unread_take_all,
+                };
                 // The exact state serves unless some rows are to count for more than others. An infinity or a NaN is final.
                 let is_estimated = !frame.is_complete && so_far.value(row).is_finite();
                 let Some(totals) = weighted.as_ref().filter(|_| is_estimated) else {
@@ -271,12 +280,18 @@ impl<'a> CutSample<'a> {
         Some((0..page.rows()).map(|row| of_group(row).round() as u64).sum())
     }
 
-    /// Whether some of the cut's rows count for more than others, so that estimates come from sums of doubles.
-    pub(super) fn is_reweighted(&self) -> bool {
-        self.has_whole_level() || !self.read_take_all.is_empty()
+    /// What the census says of each group of `page`. It is empty unless the cut holds all of a census.
+    pub fn census(&self, aggregation: &Aggregation, page: &Page) -> Vec<GroupCensus> {
+        if self.has_census { aggregation.census(page) } else { Vec::new() }
     }
 
-    pub(super) fn has_whole_level(&self) -> bool {
+    /// Whether some of the cut's rows count for more than others, so that estimates come from sums of doubles.
+    pub(super) fn is_reweighted(&self) -> bool {
+        self.has_whole_level() || self.has_census || !self.read_take_all.is_empty()
+    }
+
+    /// Whether this is a random sample of rows or of keys.
+    pub fn has_whole_level(&self) -> bool {
         self.whole_levels.is_some_and(|levels| levels > 0)
     }
 
@@ -292,8 +307,8 @@ impl<'a> CutSample<'a> {
     }
 
     /// The range of a call's argument in the rows that are scaled up.
-    pub(super) fn range(&self, call: usize) -> ValueRange {
-        self.ranges.and_then(|ranges| ranges.get(&call)).copied().unwrap_or(ValueRange::ANY)
+    pub(super) fn range(&self, call: usize, argument: usize) -> ValueRange {
+        self.ranges.and_then(|ranges| ranges.get(&(call, argument))).copied().unwrap_or(ValueRange::ANY)
     }
 
     pub(super) fn is_stratified_by_time(&self) -> bool {

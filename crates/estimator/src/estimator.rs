@@ -2,13 +2,13 @@
 //!
 //! Invariant: all of it follows from the plan and the block statistics, so every node arrives at the same values.
 
-use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use firstlight_compute::{Coverage, Result, budget};
 use firstlight_model::{BlockId, BlockSet, Chunk, Cut, Level, Plan, Scan};
 
-use super::block_statistics::{BlockStatistics, ValueRange};
+use super::block_statistics::{ArgumentRanges, BlockStatistics};
+use super::census::CensusDesign;
 use super::key_sample::KeyDesign;
 use super::outlying_keys::OutlyingKeys;
 use super::strata::{BlockTotals, Strata, StratumShare};
@@ -29,6 +29,8 @@ pub struct Estimator {
     pub(super) rows: Option<RowDesign>,
     /// Present if the kept sample is of keys.
     pub(super) keys: Option<KeyDesign>,
+    /// Present if mappers take a census.
+    pub(super) census: Option<CensusDesign>,
     pub(super) observed_ranks: u32,
     pub(super) until_error: Option<f64>,
     /// Whether the state also has rows that were read whole, which count only for themselves.
@@ -53,7 +55,7 @@ pub(super) struct RowDesign {
     /// The first chunks of the scan, which hold the sample's extreme rows and the blocks that it does not cover.
     pub(super) unscaled_chunks: Vec<Chunk>,
     /// Unlike [`Population::ranges`], these are over all the needed blocks: a sample of rows takes no block whole.
-    ranges: OnceLock<BTreeMap<usize, ValueRange>>,
+    ranges: OnceLock<ArgumentRanges>,
 }
 
 impl RowDesign {
@@ -74,8 +76,8 @@ pub(super) struct Population {
     /// Totals over the blocks that are sampled: all that the query needs, less the take-all stratum.
     pub(super) whole: BlockTotals,
     pub(super) strata: Option<Strata>,
-    /// The range of each call's argument in those blocks, by the call's position.
-    pub(super) ranges: BTreeMap<usize, ValueRange>,
+    /// The range of each call's arguments in those blocks.
+    pub(super) ranges: ArgumentRanges,
     pub(super) outlying_keys: OutlyingKeys,
 }
 
@@ -91,6 +93,7 @@ impl Estimator {
             scan: plan.scan.without_sample(),
             rows: None,
             keys: None,
+            census: None,
             observed_ranks: plan.observed_ranks,
             until_error: plan.options.until_error.map(|share| share.fraction()),
             has_whole_rows: false,
@@ -118,6 +121,11 @@ impl Estimator {
     /// They must be observed as [`READ_WHOLE`](firstlight_compute::aggregate::READ_WHOLE).
     pub fn with_whole_rows(self, has_whole_rows: bool) -> Estimator {
         Estimator { has_whole_rows: self.has_whole_rows || has_whole_rows, ..self }
+    }
+
+    /// Says whether the mappers take a census.
+    pub fn with_census(self, census: Option<CensusDesign>) -> Estimator {
+        Estimator { census, ..self }
     }
 
     /// The same estimator, for a kept sample that holds all the rows of a key or none.
@@ -160,7 +168,7 @@ impl Estimator {
     }
 
     /// The range of each call's argument, for a sample of rows.
-    pub(super) fn row_ranges<'a>(&self, rows: &'a RowDesign) -> &'a BTreeMap<usize, ValueRange> {
+    pub(super) fn row_ranges<'a>(&self, rows: &'a RowDesign) -> &'a ArgumentRanges {
         // They are computed outside the `OnceLock`, as the population is.
         rows.ranges.get().unwrap_or_else(|| {
             let needed = BlockSet::from_iter(self.scan.needed()).union(&self.statistics.wholly_sampled);

@@ -23,7 +23,7 @@ impl CutSample<'_> {
         if !is_extreme || !self.has_whole_level() || self.keys.is_some() {
             return Ok(None);
         }
-        let range = self.range(call);
+        let range = self.range(call, 0);
         let cell = |value: f64| {
             let (low, high) =
                 if function == Function::Max { (value, value.max(range.high)) } else { (value.min(range.low), value) };

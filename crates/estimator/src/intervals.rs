@@ -4,16 +4,16 @@
 //! effects are added in quadrature. Invariant: every cell gets either a finite interval or a [`Reason`].
 
 use arrow::array::{Array, ArrayRef, Float64Array, UInt64Array};
-use firstlight_compute::aggregate::{Aggregation, Observations, RETIRED};
+use firstlight_compute::aggregate::{Aggregation, Function, Observations, RETIRED, is_of_census};
 use firstlight_compute::{Page, Result};
 
-use super::cell::{CellEstimate, OutputColumn, Quantity};
+use super::cell::{CellEstimate, MIN_BLOCKS_FOR_INTERVALS, OutputColumn, Quantity};
 use super::cut_sample::{CutSample, MeasureTotals};
 use super::floats::{floats, from_floats};
 use super::linearisation::{CallEstimate, Groups};
-use super::margin::{self, MIN_BLOCKS_FOR_INTERVALS, Margin};
+use super::margin::{self, Margin};
 use super::percentiles::{PercentileEstimate, Percentiles};
-use super::precision::{Grade, USABLE_ERROR, proportion_error_scale};
+use super::precision::{CORRELATION_ERROR_SCALE_MIN, Grade, USABLE_ERROR, proportion_error_scale};
 use super::reason::Reason;
 use super::selection_bias::{Selection, SelectionBias};
 use super::trials::{TRIAL_SHARES, turns};
@@ -64,12 +64,13 @@ impl CutSample<'_> {
         selection: &Selection,
     ) -> Result<Intervals> {
         let (keys, values) = self.evaluate(aggregation, page)?;
+        let is_sampled = |number| self.read_take_all.binary_search(&number).is_err() && !is_of_census(number);
         let sampled = match self.whole_levels {
             Some(_) => page.clone(),
-            None => aggregation.retain_observations(page, |it| self.read_take_all.binary_search(&it).is_err())?,
+            None => aggregation.retain_observations(page, is_sampled)?,
         };
         let groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
-        let (rows, percentiles) = (page.rows(), self.percentiles(aggregation, page));
+        let (rows, percentiles) = (page.rows(), self.percentiles(aggregation, page)?);
         let shown =
             ShownRows { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows, groups, percentiles };
         let bias = shown.bias(selection)?;
@@ -142,6 +143,7 @@ impl CutSample<'_> {
             observations,
             moments,
             active,
+            census: self.census(aggregation, page),
         }))
     }
 }
@@ -248,7 +250,7 @@ impl ShownRows<'_> {
             Ok(estimates) if is_number => estimates,
             _ => return Ok(vec![Err(Reason::NotANumber); self.rows]),
         };
-        // An interval such as "0 to 100 events" is useful only as a share of something, so a lone total gets none.
+        // Rare events may come in bursts, so blocks give a lone total of them no interval.
         let allow_rare = estimates.len() > 1 || !estimates[0].is_total();
         let components = margin::components(groups, &estimates, allow_rare);
         let margins = bias.margins(groups, &output.calls, &estimates, &components);
@@ -277,7 +279,12 @@ impl ShownRows<'_> {
             Quantity::Mean { whole } => estimates.iter().all(CallEstimate::is_zero_or_one).then_some(whole),
             Quantity::Amount => None,
         };
+        let is_correlation =
+            output.is_bare_call && self.aggregation.functions()[output.calls[0]] == Function::Correlation;
         for cell in cells.iter_mut().flatten() {
+            if is_correlation {
+                cell.error_scale = cell.error_scale.max(CORRELATION_ERROR_SCALE_MIN);
+            }
             if column.data_type().is_integer() {
                 (cell.low, cell.high) = (cell.low.floor(), cell.high.ceil());
             }

@@ -23,7 +23,7 @@ impl KeyDesign {
     /// How much too high, and how much too low, heavy hitters may have made an estimate that counts keys.
     pub(super) fn bias(&self, groups: &Groups<'_>, estimate: &CallEstimate<'_>, row: usize) -> (f64, f64) {
         let scale = groups.frames[row].scale();
-        let of_heavy = |measure: usize| (groups.totals[measure][row] - groups.sampled_totals[measure][row]) * scale;
+        let of_heavy = |measure: usize| groups.unscaled_totals[measure][row] * scale;
         let Some(InnerGroups { have_aggregates, are_one_for_a_key }) = self.inner_groups else {
             let unseen = self.heavy_hitters as f64 - of_heavy(estimate.count);
             return (0.0, if self.key_counts.contains(&estimate.call) { unseen.max(0.0) } else { 0.0 });

@@ -28,8 +28,9 @@
 //! | --- | --- | --- |
 //! | What a job knows before reading | The design, and the index's bounds | `estimator`, `block_statistics` |
 //! | Design of a sample of blocks | Stratification, a take-all stratum | `strata`, `stratum_keys`, `take_all`, `scan_order` |
+//! | Small groups in a sample of blocks | Two-phase sampling | `census` |
 //! | Point estimates | Ratio estimation within a sampling frame | `frame`, `cut_sample` |
-//! | A call as a linear function of measures | Taylor linearisation | `linearisation` |
+//! | A call as a linear function of measures | Taylor linearisation | `linearisation`, `paired` |
 //! | Variances from rows | Horvitz-Thompson, over the rows that are not retired | `row_sample` |
 //! | Variances from blocks | Successive differences | `residuals` |
 //! | Samples of keys | Allowances for heavy hitters | `key_sample`, `large_keys` |
@@ -43,6 +44,7 @@
 
 mod block_statistics;
 mod cell;
+mod census;
 mod cut_sample;
 mod estimator;
 mod extremes;
@@ -55,6 +57,7 @@ mod limits;
 mod linearisation;
 mod margin;
 mod outlying_keys;
+mod paired;
 mod percentiles;
 mod precision;
 mod reason;
@@ -74,6 +77,7 @@ mod unseen;
 
 pub use self::block_statistics::{ArgumentBounds, BlockStatistics, ExpressionBounds, Role, RowBounds, ValueRange};
 pub use self::cell::{MIN_GROUP_SHARE, OutputColumn, Quantity};
+pub use self::census::CensusDesign;
 pub use self::cut_sample::CutSample;
 pub use self::estimator::{Estimator, observed_ranks};
 pub use self::intervals::{ColumnIntervals, Intervals};

@@ -31,6 +31,9 @@ pub struct Limits {
 impl CutSample<'_> {
     /// The estimated rows of each group of `page`. They are zero if the aggregation has no measures.
     pub fn group_sizes(&self, aggregation: &Aggregation, page: &Page) -> Result<Vec<f64>> {
+        if let census @ [_, ..] = &self.census(aggregation, page)[..] {
+            return Ok(census.iter().map(|group| group.rows).collect());
+        }
         let frames = self.frames(&aggregation.evaluate(page)?.0, page.rows())?;
         let totals = self.totals(aggregation, page, &frames).weighted;
         Ok(frames

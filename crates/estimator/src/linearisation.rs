@@ -2,11 +2,12 @@
 //!
 //! The gradient turns a block's measures into one number, from which `residuals` estimates a variance.
 
-use firstlight_compute::aggregate::{Formula, Moments, Observations};
+use firstlight_compute::aggregate::{Formula, GroupCensus, Moments, Observations, Paired};
 
 use super::block_statistics::{RowBounds, ValueRange};
 use super::cut_sample::{CutSample, ESTIMATE_BITS};
 use super::frame::SamplingFrame;
+use super::paired::PairMoments;
 
 /// The 97.5% upper confidence limit of a Poisson mean after no events: the two-sided form of the rule of three.
 pub(super) const UNSEEN_ROWS: f64 = 3.7;
@@ -39,9 +40,21 @@ pub(super) struct Groups<'a> {
     pub(super) moments: Option<Vec<Moments<'a>>>,
     /// The same without the retired rows. It is empty unless the estimate is [narrowing](super::row_sample).
     pub(super) active: Vec<Moments<'a>>,
+    /// What a [census](super::census) says of each group. It is empty without one.
+    pub(super) census: Vec<GroupCensus>,
 }
 
 impl Groups<'_> {
+    /// The expansion factor of a group's totals.
+    pub(super) fn scale(&self, row: usize) -> f64 {
+        self.census.get(row).map_or_else(|| self.frames[row].scale(), |group| group.rows / self.totals[0][row])
+    }
+
+    /// Whether all of a group's rows are known to have been read.
+    pub(super) fn is_complete(&self, row: usize) -> bool {
+        self.frames[row].is_complete || self.census.get(row).is_some_and(|it| it.rows == self.totals_so_far[0][row])
+    }
+
     /// The share of a group's sampled rows that have not been retired.
     fn active_share(&self, row: usize) -> f64 {
         self.active.get(row).zip(self.moments.as_ref()).map_or(1.0, |(active, all)| active.total(0) / all[row].total(0))
@@ -56,7 +69,7 @@ impl Groups<'_> {
 
     /// Whether a group's keys are not among those of a sample of keys, so that its totals are not scaled up.
     pub(super) fn is_outside_sample_of_keys(&self, row: usize) -> bool {
-        self.sample.keys.is_some() && self.totals[0][row] == 0.0
+        self.sample.keys.is_some() && self.totals[0][row] == 0.0 && self.totals_so_far[0][row] > 0.0
     }
 }
 
@@ -70,9 +83,11 @@ pub(super) struct CallEstimate<'a> {
     values: Vec<f64>,
     /// The range of the call's argument in the rows that are scaled up. For a count, that is one.
     pub(super) range: ValueRange,
+    /// The same for its last argument, which only a covariance or a correlation has apart from its first.
+    pub(super) last_range: ValueRange,
     /// The position of the measure that counts the call's rows.
     pub(super) count: usize,
-    /// The position of the measure that sums its argument. For a count, this equals `count`.
+    /// The position of the measure that sums its argument, or the product of its two. For a count, this equals `count`.
     pub(super) sum: usize,
     /// Whether the argument is never negative.
     is_positive: bool,
@@ -84,7 +99,7 @@ pub(super) struct CallEstimate<'a> {
 
 /// Pairs of a measure and the estimate's derivative by it. A block's linearised contribution is their dot product with
 /// its measures.
-pub(super) type Gradient = [(usize, f64); 3];
+pub(super) type Gradient = Vec<(usize, f64)>;
 
 impl<'a> CallEstimate<'a> {
     /// `is_known_indicator` says that the plan shows the argument to be zero or one, so it is taken for an indicator
@@ -101,7 +116,9 @@ impl<'a> CallEstimate<'a> {
             Formula::Sum { count, sum } | Formula::Mean { count, sum } | Formula::Variance { count, sum, .. } => {
                 (count, sum)
             }
+            Formula::Paired(Paired { count, products, .. }) => (count, products),
         };
+        let is_paired = matches!(formula, Formula::Paired(_));
         let entries = || (0..values.len()).flat_map(|row| groups.observations.of(row)).map(|entry| entry.measures);
         let total =
             |measure: usize| groups.sampled_totals[measure].iter().filter(|total| total.is_finite()).sum::<f64>();
@@ -117,14 +134,16 @@ impl<'a> CallEstimate<'a> {
         };
         let has_no_negative = is_unscaled_below(-1.0, &|_| 0.0);
         let is_within_counts = has_no_negative && is_unscaled_below(1.0, &|row| unscaled(count, row));
-        let is_indicator =
-            count == sum || ((is_known_indicator || total(sum) > 0.0) && is_within_counts && is_zero_or_one());
-        let range = if count == sum { ValueRange::of([1.0]) } else { groups.sample.range(call) };
-        // If only rows that were read whole have values, the others add nothing.
-        let range = if range.is_empty() { ValueRange::of([0.0]) } else { range };
+        let is_indicator = count == sum
+            || (!is_paired && (is_known_indicator || total(sum) > 0.0) && is_within_counts && is_zero_or_one());
+        let [range, last_range] = [0, usize::from(is_paired)].map(|argument| {
+            let range = if count == sum { ValueRange::of([1.0]) } else { groups.sample.range(call, argument) };
+            // If only rows that were read whole have values, the others add nothing.
+            if range.is_empty() { ValueRange::of([0.0]) } else { range }
+        });
         let is_positive = has_no_negative && range.low >= 0.0;
         let mean = total(sum) / total(count);
-        CallEstimate { groups, call, formula, values, range, count, sum, is_positive, is_indicator, mean }
+        CallEstimate { groups, call, formula, values, range, last_range, count, sum, is_positive, is_indicator, mean }
     }
 
     pub(super) fn value(&self, row: usize) -> f64 {
@@ -142,9 +161,15 @@ impl<'a> CallEstimate<'a> {
         self.is_indicator && self.range.low >= 0.0 && self.range.high <= 1.0
     }
 
+    /// Whether a group's value is known exactly.
+    pub(super) fn is_exact(&self, row: usize) -> bool {
+        self.groups.is_complete(row) || !self.groups.census.is_empty() && self.formula == Formula::Count { count: 0 }
+    }
+
     /// Whether no bound is known on what one of the table's rows can add to the call.
     pub(super) fn is_unbounded(&self) -> bool {
-        !(self.range.greatest_size().is_finite() && self.groups.sample.row_bounds.copies.is_finite())
+        !(self.range.hull(self.last_range).greatest_size().is_finite()
+            && self.groups.sample.row_bounds.copies.is_finite())
     }
 
     /// How many of a group's rows the call has aggregated so far.
@@ -172,18 +197,28 @@ impl<'a> CallEstimate<'a> {
         self.groups.totals[self.sum][row] / self.rows(row)
     }
 
+    pub(super) fn pair_moments(&self, measures: Paired, row: usize) -> PairMoments {
+        PairMoments::new(measures, |measure| self.groups.totals[measure][row])
+    }
+
     /// The estimate's derivatives by the measures.
     pub(super) fn gradient(&self, row: usize) -> Gradient {
-        const NONE: (usize, f64) = (0, 0.0);
         let (rows, mean) = (self.rows(row), self.mean_of(row));
         match self.formula {
-            Formula::Count { .. } | Formula::Sum { .. } => [(self.sum, self.groups.frames[row].scale()), NONE, NONE],
-            Formula::Mean { count, sum } => [(sum, 1.0 / rows), (count, -mean / rows), NONE],
+            Formula::Count { .. } | Formula::Sum { .. } => {
+                let (scale, totals) = (self.groups.scale(row), &self.groups.totals);
+                // Scaled to a known size, a total errs only as its mean over the group's rows does.
+                let by_rows =
+                    self.groups.census.get(row).map(|_| (0, -scale * (totals[self.sum][row] / totals[0][row])));
+                [(self.sum, scale)].into_iter().chain(by_rows).collect()
+            }
+            Formula::Mean { count, sum } => vec![(sum, 1.0 / rows), (count, -mean / rows)],
             Formula::Variance { count, sum, squares, sqrt, .. } => {
                 let variance = self.groups.totals[squares][row] / rows - mean * mean;
                 let factor = if sqrt { 0.5 / self.value(row) } else { 1.0 } / self.most_rows(row);
-                [(squares, factor), (sum, -2.0 * mean * factor), (count, (mean * mean - variance) * factor)]
+                vec![(squares, factor), (sum, -2.0 * mean * factor), (count, (mean * mean - variance) * factor)]
             }
+            Formula::Paired(measures) => self.pair_moments(measures, row).gradient(self.most_rows(row)),
         }
     }
 
@@ -201,6 +236,9 @@ impl<'a> CallEstimate<'a> {
     /// How far down and up a few more or fewer typical rows would move the estimate. This keeps a count of few rows from
     /// seeming certain.
     pub(super) fn unseen_rows(&self, row: usize) -> (f64, f64) {
+        if self.is_exact(row) {
+            return (0.0, 0.0);
+        }
         // Events that have been counted exactly cannot turn out to be fewer.
         let active = self.groups.active.get(row).filter(|_| self.is_zero_or_one() && self.mean_of(row) < 0.5);
         let fewer = active.map_or(UNSEEN_ROWS, |active| active.total(self.sum).min(UNSEEN_ROWS));
@@ -226,7 +264,7 @@ impl<'a> CallEstimate<'a> {
                 (self.value(row).abs() / self.unscaled_rows(row)).min(match self.formula {
                     Formula::Count { .. } | Formula::Sum { .. } => greatest * frame.scale(),
                     Formula::Mean { .. } => greatest / self.rows(row),
-                    Formula::Variance { .. } => f64::INFINITY,
+                    Formula::Variance { .. } | Formula::Paired(_) => f64::INFINITY,
                 })
             }
             _ => self.value(row).abs() / self.most_rows(row),
@@ -236,14 +274,14 @@ impl<'a> CallEstimate<'a> {
             _ if 2.0 * self.unscaled_rows(row) < self.rows(row) => 0.0,
             Formula::Count { .. } | Formula::Sum { .. } => self.mean.abs() * frame.scale(),
             Formula::Mean { .. } => self.mean.abs() / self.rows(row),
-            Formula::Variance { .. } => 0.0,
+            Formula::Variance { .. } | Formula::Paired(_) => 0.0,
         };
         one_row.max(typical_row)
     }
 
     /// How far the estimate may have been rounded.
     pub(super) fn rounding(&self, row: usize) -> f64 {
-        let is_rounded = self.groups.sample.is_reweighted() && !self.groups.frames[row].is_complete;
+        let is_rounded = self.groups.sample.is_reweighted() && !self.is_exact(row);
         if is_rounded { self.value(row).abs() / f64::from(1 << (ESTIMATE_BITS - 1)) } else { 0.0 }
     }
 
@@ -261,6 +299,8 @@ impl<'a> CallEstimate<'a> {
         match self.formula {
             Formula::Count { .. } => value.max(self.rows(row).min(self.value(row))),
             Formula::Variance { .. } => value.max(0.0),
+            Formula::Paired(Paired { squares: Some(_), .. }) => value.clamp(-1.0, 1.0),
+            Formula::Paired(_) => value,
             Formula::Mean { .. } if self.is_zero_or_one() && self.value(row) <= 1.0 => value.clamp(0.0, 1.0),
             _ if self.is_positive && self.value(row) >= 0.0 => value.max(0.0),
             _ => value,

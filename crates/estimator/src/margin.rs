@@ -5,16 +5,14 @@
 //! can then be evaluated at the ends of each margin in turn, and the effects added in quadrature, without
 //! differentiating it.
 
+use super::cell::MIN_BLOCKS_FOR_INTERVALS;
 use super::floats::round_to_bits;
-use super::frame::SamplingFrame;
 use super::linearisation::{CallEstimate, Groups};
 use super::reason::Reason;
 use super::residuals::{Residuals, Slots};
 use super::row_sample;
 use super::sampling_error::{ErrorComponent, SamplingError};
 
-/// With fewer observed blocks, the sample could well miss a tenth of the table that differs from the rest.
-pub(super) const MIN_BLOCKS_FOR_INTERVALS: usize = 16;
 /// A group, and what is counted in it, must have been seen in this many blocks, or in all of a smaller frame.
 const MIN_NONZERO_BLOCKS: usize = 4;
 /// With this many blocks, an event that has hardly been seen is taken to be rare, rather than to come in bursts.
@@ -40,14 +38,14 @@ pub(super) struct Margin {
     pub(super) up: Vec<f64>,
 }
 
-/// For each group, one error component for each estimate. `allow_rare` admits events that have hardly been seen.
+/// For each group, one error component for each estimate. `allow_rare` admits events that few blocks have had.
 pub(super) fn components(
     groups: &Groups<'_>,
     estimates: &[CallEstimate<'_>],
     allow_rare: bool,
 ) -> Vec<Result<Vec<ErrorComponent>, Reason>> {
     if let Some(moments) = &groups.moments {
-        let of_row = |(row, moments)| row_sample::components(groups, moments, estimates, row, allow_rare);
+        let of_row = |(row, moments)| row_sample::components(groups, moments, estimates, row);
         return moments.iter().enumerate().map(of_row).collect();
     }
     let allow_rare = allow_rare && groups.sample.scan.read.blocks >= MIN_BLOCKS_FOR_RARITY;
@@ -57,7 +55,7 @@ pub(super) fn components(
         if estimates.iter().any(|estimate| !estimate.value(row).is_finite()) {
             return Err(Reason::NoValue);
         }
-        if frame.is_complete {
+        if estimates.iter().all(|estimate| estimate.is_exact(row)) {
             return Ok(estimates
                 .iter()
                 .map(|_| ErrorComponent { error: SamplingError::NONE, slopes: vec![0.0; estimates.len()] })
@@ -89,10 +87,10 @@ pub(super) fn components(
                 component.slopes[place] = own.regress_out(&slots, other);
             }
             // A mean's effective sample is only the blocks that hold its rows. The same goes for an expression, which
-            // could be a mean.
+            // could be a mean, and for a total that is scaled to a known size.
             let counts = observations.clone().map(|entry| entry.measures[estimate.count]);
             let blocks = match (estimate.is_total(), place) {
-                (true, 0) => frame.effective_blocks(),
+                (true, 0) if groups.census.is_empty() => frame.effective_blocks(),
                 (true, _) => effective_count(observations.clone().map(|entry| entry.measures[0])),
                 (false, _) => effective_count(counts),
             };
@@ -131,7 +129,7 @@ pub(super) fn margins(
         if groups.is_outside_sample_of_keys(row) {
             return Err(Reason::PartialKey);
         }
-        if !groups.frames[row].is_complete && estimates.iter().any(CallEstimate::is_unbounded) {
+        if !groups.is_complete(row) && estimates.iter().any(CallEstimate::is_unbounded) {
             return Err(Reason::Unbounded);
         }
         let components = components.as_ref().map_err(|reason| *reason)?;
@@ -154,7 +152,7 @@ pub(super) fn margins(
             margins.push(Margin::along(alone, down, up));
         }
         // The last margin is the error of the expansion factor, which moves all totals in proportion.
-        let scale_error = 2.0 * groups.frames[row].scale_error();
+        let scale_error = if groups.census.is_empty() { 2.0 * groups.frames[row].scale_error() } else { 0.0 };
         let totals = estimates.iter().map(|estimate| if estimate.is_total() { estimate.value(row) } else { 0.0 });
         margins.push(Margin::along(totals, scale_error, scale_error));
         let [estimate] = estimates else { return Ok(margins) };
@@ -219,9 +217,9 @@ fn pool_variances(
     place: usize,
     rows: &mut [Result<Vec<ErrorComponent>, Reason>],
 ) {
-    let is_small = |frame: &SamplingFrame| frame.blocks.len() < MIN_BLOCKS_FOR_INTERVALS && !frame.is_complete;
+    let is_small = |row: usize| groups.frames[row].blocks.len() < MIN_BLOCKS_FOR_INTERVALS && !estimate.is_exact(row);
     let mut pooled: Vec<(f64, &mut SamplingError)> = Vec::new();
-    for (row, components) in rows.iter_mut().enumerate().filter(|(row, _)| is_small(groups.frames[*row])) {
+    for (row, components) in rows.iter_mut().enumerate().filter(|&(row, _)| is_small(row)) {
         let (Ok(components), unit) = (components, estimate.unit_variance(row)) else { continue };
         let error = &mut components[place].error;
         if error.degrees_of_freedom >= 0.5 && (error.variance / unit).is_finite() {

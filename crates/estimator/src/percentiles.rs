@@ -28,11 +28,18 @@ pub(super) type Percentiles<'a> = BTreeMap<usize, Distributions<'a>>;
 
 impl CutSample<'_> {
     /// What the whole levels hold of each percentile call. A sample of blocks has nothing.
-    pub(super) fn percentiles<'a>(&self, aggregation: &'a Aggregation, page: &Page) -> Percentiles<'a> {
-        let Some(levels) = self.whole_levels else { return Percentiles::new() };
+    pub(super) fn percentiles<'a>(&self, aggregation: &'a Aggregation, page: &Page) -> Result<Percentiles<'a>> {
+        let Some(levels) = self.whole_levels else { return Ok(Percentiles::new()) };
         let calls = aggregation.functions().iter().enumerate().filter(|(_, function)| is_inner_percentile(**function));
-        let sampled = |call| aggregation.distributions(page, call, levels, self.scan.scale().round() as i64);
-        calls.filter_map(|(call, _)| Some((call, sampled(call)?))).collect()
+        // Of values that were drawn together, the active ones may be the largest clusters.
+        let is_narrowing = self.is_narrowing && self.keys.is_none() && self.row_bounds.copies <= 1.0;
+        let mut percentiles = Percentiles::new();
+        for (call, _) in calls {
+            let sampled =
+                aggregation.distributions(page, call, (levels, self.scan.scale().round() as i64), is_narrowing)?;
+            percentiles.extend(sampled.map(|sampled| (call, sampled)));
+        }
+        Ok(percentiles)
     }
 
     /// Replaces the percentiles so far, among the calls' `values`, with those of the whole levels. A group with no value
@@ -43,7 +50,7 @@ impl CutSample<'_> {
         page: &Page,
         values: &mut [ArrayRef],
     ) -> Result<()> {
-        for (call, sampled) in self.percentiles(aggregation, page) {
+        for (call, sampled) in self.percentiles(aggregation, page)? {
             let is_empty = BooleanArray::from_iter((0..page.rows()).map(|row| Some(sampled.is_empty(row))));
             values[call] = zip(&is_empty, &values[call], &sampled.percentiles()?).map_err(failure)?;
         }
@@ -136,7 +143,22 @@ impl PercentileEstimate<'_> {
         // A join may also make many copies of a few rows that were not drawn.
         let copies = self.groups.sample.row_bounds.copies;
         let of_unseen = if copies > 1.0 { UNSEEN_ROWS * unread * copies / values } else { 0.0 };
-        share + errors * standard_error + errors.signum() * of_unseen.max(1.0 / size)
+        let reach = errors.abs() * standard_error + of_unseen.max(1.0 / size);
+        let narrowed = self
+            .active_variance(row, reach)
+            .map(|variance| (errors.abs() * (variance * unread).sqrt() + UNSEEN_ROWS) / self.groups.totals[count][row]);
+        share + narrowed.filter(|&narrowed| narrowed < reach).unwrap_or(reach).copysign(errors)
+    }
+
+    /// The variance of the count of a narrowing group's active values that lie below its percentile. Any within `reach` of
+    /// the estimate are taken to be on the rarer side, where they add more.
+    fn active_variance(&self, row: usize, reach: f64) -> Option<f64> {
+        let share = self.sampled.share_below();
+        let (tail, rarer_side) =
+            if share < 0.5 { (share, [0.0, share + reach]) } else { (1.0 - share, [share - reach, 1.0]) };
+        let (all, rarer) =
+            self.sampled.active_between(row, [0.0, 1.0]).zip(self.sampled.active_between(row, rarer_side))?;
+        Some(rarer * (1.0 - tail).powi(2) + (all - rarer) * tail.powi(2))
     }
 }
 

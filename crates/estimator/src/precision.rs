@@ -13,6 +13,8 @@ use super::unseen::unseen_blocks;
 
 /// An estimate is usable once all but a tenth of its cells are within 5%, both in their intervals and in truth.
 pub(super) const USABLE_ERROR: f64 = 0.05;
+/// A correlation nearer zero than this is judged against this, so that an error of 5% is 0.01.
+pub(super) const CORRELATION_ERROR_SCALE_MIN: f64 = 0.2;
 /// The share of cells that may be outside [`USABLE_ERROR`] in a usable estimate.
 const BAD_SHARE: f64 = 0.1;
 /// A cell whose interval is only just narrow enough may still be off by more than [`USABLE_ERROR`]. For a cell this
@@ -157,14 +159,16 @@ impl Grade {
                 || groups.sample.scan.read.blocks >= MIN_BLOCKS_FOR_USABLE
                     && groups.sample.largest_unread_stratum < MIN_GROUP_SHARE
                     && !groups.sample.lacks_outlying_key
-                    && (groups.observations.of(row).len() > 1 || groups.frames[row].is_complete)
+                    && (groups.observations.of(row).len() > 1 || groups.is_complete(row))
         });
         // Blocks that could all have been missed may hold a whole group. Less than one block holds none.
         let may_lack_groups = groups.is_some_and(|groups| {
             let most_blocks = (MIN_GROUP_SHARE * f64::from(groups.sample.scan.whole.blocks)).max(1.0);
-            groups.moments.is_none() && !groups.are_known && unseen_blocks(&groups.sample.scan) > most_blocks
+            // The coordinator knows what a sample of rows may lack, and what a census has found.
+            let is_judged_here = groups.moments.is_none() && groups.census.is_empty();
+            is_judged_here && !groups.are_known && unseen_blocks(&groups.sample.scan) > most_blocks
         });
-        let rows = groups.map_or(0.0, |groups| groups.totals[0][row] * groups.frames[row].scale()) as f32;
+        let rows = groups.map_or(0.0, |groups| groups.totals[0][row] * groups.scale(row)) as f32;
         Grade {
             rows,
             cells: 0,
@@ -194,6 +198,8 @@ impl Grade {
             self.sure_cells += u8::from(is_within(SURE_ERROR));
             if !is_within(USABLE_ERROR) {
                 let excess = |cell: CellEstimate| (cell.high - cell.low) / 2.0 / (USABLE_ERROR * cell.error_scale);
+                // A count of no events yet says nothing of how many rows it needs.
+                let cell = cell.ok().filter(|cell| cell.error_scale > 0.0);
                 let shortfall = cell.map_or(ProgramAnswer::UNKNOWN_SHORTFALL, |cell| excess(cell).powi(2));
                 let steps = (STEPS_PER_DOUBLING * shortfall.log2()).round() as u8;
                 self.shortfall_steps = [self.shortfall_steps[0].min(steps), self.shortfall_steps[1].max(steps)];

@@ -14,8 +14,6 @@ pub enum Reason {
     Distinct,
     #[error("Percentiles can be estimated only from a table's sample of rows, so this is the value so far.")]
     Percentile,
-    #[error("Covariances and correlations are not tracked block by block, so this is the value so far.")]
-    Paired,
     #[error("A list or a commonest value can change with any unread row, so this is the value so far.")]
     Collected,
     #[error("An aggregate of aggregates is misleading until its inner groups are whole, so this is the value so far.")]
@@ -54,10 +52,14 @@ impl Reason {
     /// The reason why a function has no interval from blocks, if it is not a function of additive measures.
     pub fn of(function: Function) -> Option<Reason> {
         match function {
-            Function::Count | Function::Sum | Function::Mean | Function::Variance { .. } => None,
+            Function::Count
+            | Function::Sum
+            | Function::Mean
+            | Function::Variance { .. }
+            | Function::Covariance { .. }
+            | Function::Correlation => None,
             Function::Min | Function::Max => Some(Reason::Extreme),
             Function::Mode | Function::List { .. } => Some(Reason::Collected),
-            Function::Covariance { .. } | Function::Correlation => Some(Reason::Paired),
             Function::Percentile { .. } if is_inner_percentile(function) => Some(Reason::Percentile),
             Function::Percentile { .. } => Some(Reason::Extreme),
             Function::CountDistinct | Function::SumDistinct | Function::MeanDistinct | Function::ApproxDistinct => {

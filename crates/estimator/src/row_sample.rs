@@ -13,7 +13,7 @@
 //!
 //! Invariant: that holds in any order of blocks that does not depend on which of their own rows were sampled.
 
-use firstlight_compute::aggregate::{Formula, Moments};
+use firstlight_compute::aggregate::{Formula, Moments, Paired};
 
 use super::linearisation::{CallEstimate, Gradient, Groups};
 use super::reason::Reason;
@@ -21,8 +21,6 @@ use super::sampling_error::{ErrorComponent, SamplingError};
 
 /// A group must have been seen in this many rows for a normal approximation, even one widened for skew.
 pub(super) const MIN_GROUP_ROWS: f64 = 10.0;
-/// A lone count of events needs this many of them. A rate has an interval even with none.
-const MIN_EVENTS: f64 = 4.0;
 /// Raw moments cancel where a mean dwarfs its spread. This share of their size is added to a variance for what is lost.
 const ROUNDING_ERROR: f64 = 1e-13;
 
@@ -41,7 +39,6 @@ pub(super) fn components(
     moments: &Moments<'_>,
     estimates: &[CallEstimate<'_>],
     row: usize,
-    allow_rare: bool,
 ) -> Result<Vec<ErrorComponent>, Reason> {
     if estimates.iter().any(|estimate| !estimate.value(row).is_finite()) {
         return Err(Reason::NoValue);
@@ -56,12 +53,14 @@ pub(super) fn components(
     let is_known = |estimate: &CallEstimate<'_>| {
         let has_rows = seen(estimate.count, estimate.rows(row)) >= MIN_GROUP_ROWS;
         match estimate.is_indicator {
-            true if allow_rare => estimate.is_total() || has_rows,
-            true => seen(estimate.sum, groups.totals[estimate.sum][row]) >= MIN_EVENTS,
+            // The room for unseen rows covers a count of few events, or of none.
+            true => estimate.is_total() || has_rows,
             false => has_rows && (moments.product(estimate.sum, estimate.sum) > 0.0 || estimate.is_all_extreme(row)),
         }
     };
-    let is_sampled_enough = seen(0, moments.total(0)) >= MIN_GROUP_ROWS && estimates.iter().all(is_known);
+    // A rare group is shown only if the sample overstates it, unless it is the only one.
+    let is_group_fair = groups.are_known || seen(0, moments.total(0)) >= MIN_GROUP_ROWS;
+    let is_sampled_enough = is_group_fair && estimates.iter().all(is_known);
     // Rows that are not scaled up are known exactly, however few were sampled beside them.
     let is_mostly_exact = |estimate: &CallEstimate<'_>| drawn(estimate.unscaled_rows(row), 0) >= MIN_GROUP_ROWS;
     if !is_sampled_enough && !estimates.iter().all(is_mostly_exact) {
@@ -115,11 +114,12 @@ fn terms<'a>(moments: &'a Moments<'_>, one: &'a Gradient, other: &'a Gradient) -
 }
 
 /// The skewness of an estimate's error, which the `active` ones of `all` the sampled rows cause. For a variance, that of
-/// its sum of squares stands in.
+/// its sum of squares stands in, and for a covariance or a correlation that of its sum of products.
 fn skew(active: &Moments<'_>, all: &Moments<'_>, formula: Formula) -> f64 {
     let (squares, cubes) = match formula {
         Formula::Count { count: measure }
         | Formula::Sum { sum: measure, .. }
+        | Formula::Paired(Paired { products: measure, .. })
         | Formula::Variance { squares: measure, .. } => (active.product(measure, measure), active.cube(measure)),
         Formula::Mean { count, sum } => {
             let (squares, cubes) = active.moments_about(all.total(sum) / all.total(count), count, sum);

@@ -10,8 +10,7 @@
 use firstlight_model::{BlockId, BlockSet, Chunk, Scan};
 
 use super::block_statistics::{BlockStatistics, Role};
-use super::cell::MIN_GROUP_SHARE;
-use super::margin::MIN_BLOCKS_FOR_INTERVALS;
+use super::cell::{MIN_BLOCKS_FOR_INTERVALS, MIN_GROUP_SHARE};
 use super::strata::Strata;
 use super::take_all::extreme_blocks;
 

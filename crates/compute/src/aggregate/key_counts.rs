@@ -3,6 +3,8 @@
 //!
 //! A mapper cannot observe such a count, because it does not know which of its keys other chunks have counted too. So a
 //! reducer observes it afresh for each estimate, from the group's list of keys.
+//!
+//! A sampled key is retired once any block that was read has had it, since the unsampled keys of those blocks are all counted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use firstlight_model::BlockId;
 
 use super::Aggregation;
 use super::arrays::list_of;
-use super::moments::{is_of_single_rows, replicate_of};
+use super::moments::{RETIRED, is_of_single_rows, replicate_number, replicate_of};
 use super::state::State;
 use super::state::values::Lists;
 use crate::error::Result;
@@ -48,20 +50,25 @@ impl Aggregation {
         unit_of: impl Fn(&ArrayRef) -> Result<Vec<Option<BlockId>>>,
     ) -> Result<Page> {
         let mut counted = Vec::new();
-        for (measure, (state, column)) in self.layout.measured_columns(self.states(&page)).enumerate() {
-            if let State::Values { input, counted: false } = state {
-                let lists = Lists::new(column);
-                counted.push((measure, unit_of(&input.encoding.decode(&lists.values)?)?, lists.offsets));
-            }
+        for (state, retired) in self.layout.states.iter().zip(self.states(&page)) {
+            let State::RetiredKeys { all, encoding } = state else { continue };
+            let Some(measure) = self.layout.measure_of(*all) else { continue };
+            let [all, retired] = [&self.states(&page)[*all], retired].map(Lists::new);
+            counted.push((measure, unit_of(&encoding.decode(&all.values)?)?, all.offsets));
+            let retire = |unit: Option<BlockId>| Some(replicate_number(RETIRED, replicate_of(unit?)?.1 as u64));
+            let units = unit_of(&encoding.decode(&retired.values)?)?.into_iter().map(retire).collect();
+            counted.push((measure, units, retired.offsets));
         }
         let Some(observations) = self.observations(&page) else { return Ok(page) };
 
         let (mut numbers, mut ends) = (Vec::new(), Vec::with_capacity(page.rows()));
         for row in 0..page.rows() {
             let mut entries = BTreeMap::from_iter(observations.of(row).map(|it| (it.block, it.measures.to_vec())));
-            for &(measure, ref units, ref offsets) in &counted {
-                // What the mappers observed counts a key once for each chunk that has it.
+            // What the mappers observed counts a key once for each chunk that has it.
+            for &(measure, ..) in &counted {
                 entries.values_mut().for_each(|amounts| amounts[measure] = 0.0);
+            }
+            for &(measure, ref units, ref offsets) in &counted {
                 for &unit in units[offsets[row]..offsets[row + 1]].iter().flatten() {
                     for number in replicate_of(unit).map(|(level, _)| level).into_iter().chain([unit]) {
                         entries.entry(number).or_insert_with(|| vec![0.0; self.measures().len()])[measure] += 1.0;

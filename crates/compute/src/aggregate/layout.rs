@@ -11,7 +11,7 @@ use super::evaluation::{Evaluation, Finalizer, Moment};
 use super::moments::MomentLayout;
 use super::percentile::Percentile;
 use super::state::{Addend, ComparedArgument, Selection, State, Sum};
-use super::{Argument, Call, Formula, Function, Measure};
+use super::{Argument, Call, Formula, Function, Measure, Paired};
 use crate::error::Result;
 
 #[derive(Debug, Default)]
@@ -58,6 +58,9 @@ impl Layout {
             Some(Formula::Count { count }) => vec![count],
             Some(Formula::Sum { count, sum } | Formula::Mean { count, sum }) => vec![count, sum],
             Some(Formula::Variance { count, sum, squares, .. }) => vec![count, sum, squares],
+            Some(Formula::Paired(it)) => {
+                [it.count, it.products].into_iter().chain(it.sums).chain(it.squares.into_iter().flatten()).collect()
+            }
             None => Vec::new(),
         };
         let alone = (0..self.formulas.len()).map(|call| measures_of(&call));
@@ -70,6 +73,11 @@ impl Layout {
         self.measured.iter().map(|&state| &self.states[state]).collect()
     }
 
+    /// The measure that has this `state` behind it.
+    pub fn measure_of(&self, state: usize) -> Option<usize> {
+        self.measured.iter().position(|&known| known == state)
+    }
+
     /// Every measure of every row, given a page's states.
     pub fn totals(&self, columns: &[ArrayRef]) -> Vec<Vec<f64>> {
         self.measured_columns(columns).map(|(state, column)| state.totals(column)).collect()
@@ -80,9 +88,12 @@ impl Layout {
         self.measured.iter().map(|&state| (&self.states[state], &columns[state]))
     }
 
-    /// Gives a distinct count a measure, and so a formula.
+    /// Gives a distinct count a measure, and so a formula, and a list of its retired keys.
     pub fn measure_distinct(&mut self, call: usize) {
-        if let Finalizer::CountDistinct(state) = self.evaluations[call].finalizer {
+        if let Finalizer::CountDistinct(state) = self.evaluations[call].finalizer
+            && let State::Values { input, .. } = &self.states[state]
+        {
+            self.state(State::RetiredKeys { all: state, encoding: input.encoding.clone() });
             self.formulas[call] = Some(Formula::Count { count: self.measure(state, Measure::Keys) });
             self.plan_moments(&[Vec::from_iter(0..self.formulas.len())]);
         }
@@ -169,8 +180,24 @@ impl Layout {
                 sample,
                 sqrt,
             },
+            Finalizer::Covariance { moment, sample, .. } => Formula::Paired(Paired { sample, ..self.paired(moment) }),
+            Finalizer::Correlation([both, x, y]) => {
+                let paired = self.paired(both);
+                let squares = Some([x, y].map(|own| self.measure(own.xy, Measure::SumOfSquares)));
+                Formula::Paired(Paired { squares, ..paired })
+            }
             _ => return None,
         })
+    }
+
+    fn paired(&mut self, moment: Moment) -> Paired {
+        Paired {
+            count: self.measure(moment.count, Measure::Count),
+            sums: [moment.x, moment.y].map(|sum| self.measure(sum, Measure::Sum)),
+            products: self.measure(moment.xy, Measure::SumOfProducts),
+            squares: None,
+            sample: false,
+        }
     }
 
     fn moment(&mut self, x: &Argument, y: &Argument, selection: &Selection) -> Moment {
@@ -201,7 +228,7 @@ impl Layout {
             self.measured.push(rows);
             self.measures.push(Measure::Rows);
         }
-        self.measured.iter().position(|&known| known == state).unwrap_or_else(|| {
+        self.measure_of(state).unwrap_or_else(|| {
             self.measured.push(state);
             self.measures.push(measure);
             self.measures.len() - 1

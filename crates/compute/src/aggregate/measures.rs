@@ -23,6 +23,8 @@ pub enum Measure {
     Sum,
     /// The sum of their squares.
     SumOfSquares,
+    /// The sum of the products of two arguments.
+    SumOfProducts,
     /// The distinct values of the column by which the table is sampled. They add up over keys, though not over rows.
     Keys,
 }
@@ -39,6 +41,21 @@ pub enum Formula {
     Mean { count: usize, sum: usize },
     /// `(squares - sum² / count) / count`, with `count - 1` as the last divisor for a `sample`.
     Variance { count: usize, sum: usize, squares: usize, sample: bool, sqrt: bool },
+    /// A covariance or a correlation.
+    Paired(Paired),
+}
+
+/// The measures of a call with two arguments, over the rows that have both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each field is named for its measures")]
+pub struct Paired {
+    pub count: usize,
+    pub sums: [usize; 2],
+    pub products: usize,
+    /// Present for a correlation.
+    pub squares: Option<[usize; 2]>,
+    /// Whether a covariance is divided by one less than the count.
+    pub sample: bool,
 }
 
 impl Formula {
@@ -51,16 +68,27 @@ impl Formula {
     /// variance that is lost in the rounding of its sums.
     pub fn value(self, total: impl Fn(usize) -> f64) -> Option<f64> {
         const LEAST_RELATIVE_VARIANCE: f64 = 1e-11;
+        let covariance = |count: usize, [x, y]: [usize; 2], products: usize, sample: bool| {
+            // Weighted rows may add up to less than one, and Bessel's correction would then change the sign.
+            let divisor = if sample && total(count) >= 2.0 { total(count) - 1.0 } else { total(count) };
+            let deviations = total(products) - total(x) * total(y) / total(count);
+            let size = if x == y { deviations } else { deviations.abs() };
+            (size > LEAST_RELATIVE_VARIANCE * total(products).abs()).then(|| deviations / divisor)
+        };
         match self {
             Formula::Count { count } => Some(total(count)).filter(|&rows| rows > 0.0),
             Formula::Sum { count, sum } => (total(count) > 0.0).then(|| total(sum)),
             Formula::Mean { count, sum } => (total(count) > 0.0).then(|| total(sum) / total(count)),
             Formula::Variance { count, sum, squares, sample, sqrt } => {
-                // Weighted rows may add up to less than one, and Bessel's correction would then change the sign.
-                let divisor = if sample && total(count) >= 2.0 { total(count) - 1.0 } else { total(count) };
-                let deviations = total(squares) - total(sum).powi(2) / total(count);
-                let variance = (deviations > LEAST_RELATIVE_VARIANCE * total(squares)).then(|| deviations / divisor);
+                let variance = covariance(count, [sum; 2], squares, sample);
                 if sqrt { variance.map(f64::sqrt) } else { variance }
+            }
+            Formula::Paired(Paired { count, sums, products, squares, sample }) => {
+                let deviation = |side: usize| match squares {
+                    Some(squares) => covariance(count, [sums[side]; 2], squares[side], sample).map(f64::sqrt),
+                    None => Some(1.0),
+                };
+                Some(covariance(count, sums, products, sample)? / deviation(0)? / deviation(1)?)
             }
         }
     }

@@ -18,6 +18,7 @@ mod alignment;
 mod arrays;
 mod buckets;
 mod call;
+mod census;
 mod collections;
 mod column;
 mod combining;
@@ -58,6 +59,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 
 use self::alignment::Alignment;
 pub use self::call::{Argument, Call, Function};
+pub use self::census::{GroupCensus, is_of_census};
 pub use self::distribution::Distributions;
 use self::encoding::Encoding;
 use self::error::failure;
@@ -66,7 +68,7 @@ pub use self::grouper::Grouper;
 use self::hash::KEY_FIELD;
 pub(crate) use self::hash::{HASH_FIELD, hash_of_words, key_columns};
 use self::layout::Layout;
-pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
+pub use self::measures::{Formula, Measure, Observation, Observations, Observe, Paired};
 pub use self::moments::{
     MomentLayout, Moments, READ_WHOLE, RETIRED, independent_rows, is_level_totals, is_replicate_in, is_retired,
     level_number, replicate_number, single_row_number,

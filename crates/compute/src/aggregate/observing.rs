@@ -2,7 +2,9 @@
 //!
 //! Invariant: nothing here changes a value that [`Aggregation::evaluate`] gives.
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use firstlight_model::BlockId;
@@ -24,6 +26,11 @@ impl Aggregation {
     /// Whether pages have room for observations.
     pub fn is_observable(&self) -> bool {
         self.observable
+    }
+
+    /// Whether retired rows can be [marked](super::Grouper::mark_retired) among the others, which records only their moments.
+    pub fn can_mark_retired(&self) -> bool {
+        self.observable && !self.layout.states.iter().any(State::holds_retired_values)
     }
 
     /// Records fewer moments, given that calls are combined in one expression only within each of the `joint` sets.
@@ -68,12 +75,23 @@ impl Aggregation {
     }
 
     /// The same page without the groups that have only [retired](moments::RETIRED) rows. A cut has such groups if it holds
-    /// one of the table's blocks, but not yet all of the sample.
+    /// one of the table's blocks, but not yet all of the sample. Groups that only a census has met are left out too.
     pub fn without_empty_groups(&self, page: Page) -> Result<Page> {
         let rows = self.layout.measured_columns(self.states(&page)).next().map(|it| it.1.as_primitive::<Int64Type>());
         let Some(rows) = rows.filter(|rows| rows.values().contains(&0)) else { return Ok(page) };
         let has_rows = BooleanArray::from_unary(rows, |rows| rows > 0);
         filter_record_batch(page.batch(), &has_rows).map(Page::new).map_err(failure)
+    }
+
+    /// The page of one group with no rows, if this aggregation has no keys and does nothing but count.
+    pub fn zero_counts(&self) -> Result<Option<Page>> {
+        let is_count = |formula: &Option<Formula>| matches!(formula, Some(Formula::Count { .. }));
+        if !(self.observable && self.keys.is_empty() && self.formulas().iter().all(is_count)) {
+            return Ok(None);
+        }
+        let hashes: ArrayRef = Arc::new(UInt32Array::from(vec![0]));
+        let states = self.layout.states.iter().map(|state| state.of_no_rows(1)).collect::<Result<_>>()?;
+        self.page([vec![hashes], states, vec![measures::unobserved(1)]].concat()).map(Some)
     }
 
     /// Completes a chunk's page, given its hashes and keys and then its states. `units` are as
@@ -93,9 +111,11 @@ impl Aggregation {
         if let Some(level) = level {
             let states = &mut columns[1 + self.keys.len()..];
             for (place, state) in self.layout.states.iter().enumerate() {
-                if let State::SampledValues { all, .. } = state {
-                    states[place] = sampled_values::of_level(&states[*all], level)?;
-                }
+                states[place] = match *state {
+                    State::SampledValues { all, .. } => sampled_values::of_level(&states[all], level)?,
+                    State::RetiredKeys { all, .. } if is_retired(level) || level == READ_WHOLE => states[all].clone(),
+                    _ => continue,
+                };
             }
         }
         if self.observable {
@@ -119,7 +139,9 @@ impl Aggregation {
         }
         if level.is_some_and(is_retired) {
             for (column, state) in columns[1 + self.keys.len()..].iter_mut().zip(&self.layout.states) {
-                *column = state.of_no_rows(rows.groups)?;
+                if !state.holds_retired_values() {
+                    *column = state.of_no_rows(rows.groups)?;
+                }
             }
         }
         self.page(columns)

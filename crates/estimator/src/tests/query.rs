@@ -148,13 +148,14 @@ impl TestQuery {
 
     pub fn statistics(&self, job: Job) -> BlockStatistics {
         // The plan shows that a rate's argument is zero or one.
-        let mut arguments = BTreeMap::from([(LATE_RATE, Arc::new(|_| ValueRange::of([0.0, 1.0])) as ArgumentBounds)]);
+        let mut arguments =
+            BTreeMap::from([((LATE_RATE, 0), Arc::new(|_| ValueRange::of([0.0, 1.0])) as ArgumentBounds)]);
         if !job.has_statistics {
             return BlockStatistics { arguments, ..BlockStatistics::default() };
         }
         let amounts = self.amounts.clone();
         let amounts: ArgumentBounds = Arc::new(move |block| amounts[block as usize]);
-        arguments.extend([SUM, MEAN, STDDEV].map(|call| (call, amounts.clone())));
+        arguments.extend([SUM, MEAN, STDDEV].map(|call| ((call, 0), amounts.clone())));
         let mut statistics = Vec::new();
         let times =
             |end: fn(&Block) -> i64| Arc::new(TimestampSecondArray::from_iter_values(self.blocks.iter().map(end)));

@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Case, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast,
 };
 use firstlight_compute::aggregate::Function;
-use firstlight_estimator::{ArgumentBounds, ValueRange};
+use firstlight_estimator::{ArgumentBounds, Reason, ValueRange};
 use firstlight_storage::tables::Sample;
 
 use super::interval_arithmetic::{self as arithmetic, BOOLEAN, is_measured, monotonic, rounded, tick_seconds};
@@ -59,26 +59,31 @@ impl<'a> BoundsBuilder<'a> {
     }
 
     /// The bounds of the arguments of those calls that an outlier can dominate. `node` takes its rows at `depth`.
-    pub(super) fn of_calls(&mut self, node: &Aggregate, depth: usize) -> Result<BTreeMap<usize, ArgumentBounds>> {
+    pub(super) fn of_calls(
+        &mut self,
+        node: &Aggregate,
+        depth: usize,
+    ) -> Result<BTreeMap<(usize, usize), ArgumentBounds>> {
         let mut arguments = BTreeMap::new();
         for (place, call) in node.aggr_expr.iter().enumerate() {
             let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else { continue };
-            let is_bounded = function_of(&call).is_ok_and(|(function, _)| match function {
+            let Ok((function, values)) = function_of(&call) else { continue };
+            let is_bounded = match function {
                 Function::Min | Function::Max => self.sample.is_some(),
-                _ => matches!(function, Function::Sum | Function::Mean | Function::Variance { .. }),
-            });
-            if is_bounded {
+                _ => function != Function::Count && Reason::of(function).is_none(),
+            };
+            for nth in (0..values.len()).filter(|_| is_bounded) {
                 self.nodes_left = MAX_NODES;
-                arguments.insert(place, self.argument(&call, depth)?);
+                arguments.insert((place, nth), self.argument(&call, nth, depth)?);
             }
         }
         Ok(arguments)
     }
 
-    fn argument(&mut self, call: &AggregateFunction, depth: usize) -> Result<ArgumentBounds> {
-        let Ok((_, [argument])) = function_of(call) else { return Ok(constant(ValueRange::ANY)) };
+    fn argument(&mut self, call: &AggregateFunction, nth: usize, depth: usize) -> Result<ArgumentBounds> {
+        let argument = function_of(call).ok().and_then(|(_, values)| values.get(nth));
         let guards = Vec::from_iter(call.params.filter.iter().flat_map(|filter| split_conjunction(filter)));
-        self.expression(argument, depth, &guards)
+        argument.map_or_else(|| Ok(constant(ValueRange::ANY)), |argument| self.expression(argument, depth, &guards))
     }
 
     fn schema(&self, depth: usize) -> &'a DFSchemaRef {
@@ -330,7 +335,7 @@ impl<'a> BoundsBuilder<'a> {
         };
         let call = node.aggr_expr.get(call).map(|call| call.clone().unalias_nested().data);
         let Some(Expr::AggregateFunction(call)) = call else { return Ok(constant(ValueRange::ANY)) };
-        let bounds = self.argument(&call, depth)?;
+        let bounds = self.argument(&call, 0, depth)?;
         let (values, rows) = (self.overall(&bounds), ValueRange::of([0.0, self.group_rows]));
         Ok(constant(match function_of(&call).map(|(function, _)| function) {
             Ok(Function::Count | Function::CountDistinct | Function::ApproxDistinct) => rows,

@@ -90,7 +90,7 @@ pub(crate) fn union_statistics(
 ) -> Result<BlockStatistics> {
     let splits = scan.paths.iter().cloned().map(PlanSplit::through_unions).collect::<Result<Vec<_>>>()?;
     let branches = splits.iter().map(of_branch).collect::<Result<Vec<_>>>()?;
-    let of_call = |&call: &usize| {
+    let of_call = |&call: &(usize, usize)| {
         let bounds = branches.iter().map(|it| it.arguments.get(&call).cloned()).collect::<Option<Vec<_>>>()?;
         let scan = scan.clone();
         let of_block = move |block| {

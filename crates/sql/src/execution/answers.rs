@@ -4,7 +4,9 @@
 
 use bytes::Bytes;
 use firstlight_compute::{Coverage, Pages, Precision, ProgramAnswer, ResultSpill, budget};
-use firstlight_estimator::{Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
+use firstlight_estimator::{
+    CensusDesign, CutSample, Estimator, MIN_GROUP_SHARE, MIN_ROWS_FOR_ALL_GROUPS, unseen_share,
+};
 use firstlight_model::api::Column;
 use firstlight_model::{Failure, Plan};
 
@@ -115,6 +117,11 @@ impl AnswerBuilder {
         AnswerBuilder { estimator: Some(estimator), known_count: None, ..self }
     }
 
+    /// The same builder, for mappers that take this `census`.
+    pub(super) fn with_census(self, census: Option<CensusDesign>) -> AnswerBuilder {
+        AnswerBuilder { estimator: self.estimator.map(|estimator| estimator.with_census(census)), ..self }
+    }
+
     /// Turns one partition's state into its encoded partial result.
     pub(crate) fn reduce(
         &self,
@@ -170,7 +177,25 @@ impl AnswerBuilder {
         if let Some(why) = partials.iter().find_map(|partial| partial.failure.as_ref()) {
             return Err(Failure::Permanent(why.clone()));
         }
+        let partials = self.counts_of_nothing(grouping, &partials, coverage)?.map_or(partials, |zeros| vec![zeros]);
         Ok(self.early_answer(grouping, &partials, coverage)?)
+    }
+
+    /// The one row of counts that no sampled row has reached. No reducer has a group for it, but it has intervals.
+    fn counts_of_nothing(
+        &self,
+        grouping: &Grouping,
+        partials: &[PartialResult],
+        coverage: &Coverage,
+    ) -> Result<Option<PartialResult>> {
+        let is_empty = self.has_sample && partials.iter().all(|partial| partial.groups == 0);
+        let Some(estimator) = self.estimator.as_ref().filter(|_| is_empty) else { return Ok(None) };
+        let sample = estimator.at(coverage)?;
+        let Some(zeros) = grouping.aggregation.zero_counts()?.filter(|_| sample.has_whole_level()) else {
+            return Ok(None);
+        };
+        let state = Box::new(std::iter::once(Ok(zeros)));
+        self.reducer.scaled(grouping, state, (&self.analysis, &sample), self.receipt).map(Some)
     }
 
     /// The rows of a window that has records, with the coordinator's operators run by `apply`. An open window's records
@@ -192,6 +217,9 @@ impl AnswerBuilder {
         coverage: &Coverage,
         others: Tally,
     ) -> Result<PartialResult> {
+        if let Some(estimator) = self.estimator.as_ref().filter(|_| !coverage.complete) {
+            return self.scaled_partial(grouping, state, &estimator.at(coverage)?, others);
+        }
         let mut state: Pages<'_> = Box::new(state.map(|page| grouping.aggregation.without_empty_groups(page?)));
         if let Some(large_result) = self.large_result.as_ref().filter(|_| coverage.complete) {
             let mut groups = 0;
@@ -204,20 +232,35 @@ impl AnswerBuilder {
             })?;
             return Ok(PartialResult { groups, plain, ..PartialResult::default() });
         }
-        let Some(estimator) = self.estimator.as_ref().filter(|_| !coverage.complete) else {
-            let partial = self.reducer.plain(grouping, state, coverage.complete)?;
-            return Ok(PartialResult { groups: others.groups + partial.groups, ..partial });
-        };
-        let (sample, mut replicated) = (estimator.at(coverage)?, ReplicatedGroups::default());
-        let replicating = state.map(|page| {
-            if let (Some(derived), Ok(page)) = (&self.derived, &page) {
-                replicated.add(&derived.calls, &sample, &grouping.aggregation, page)?;
+        let partial = self.reducer.plain(grouping, state, coverage.complete)?;
+        Ok(PartialResult { groups: others.groups + partial.groups, ..partial })
+    }
+
+    fn scaled_partial(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        sample: &CutSample<'_>,
+        others: Tally,
+    ) -> Result<PartialResult> {
+        let (aggregation, mut replicated) = (&grouping.aggregation, ReplicatedGroups::default());
+        let (mut counted_rows, mut largest_unread_group) = (0.0, 0.0);
+        let read_groups = state.map(|page| {
+            let page = page?;
+            if let census @ [_, ..] = &sample.census(aggregation, &page)[..] {
+                counted_rows += census.iter().map(|group| group.rows).sum::<f64>();
+                let unread = census.iter().zip(aggregation.totals(&page).swap_remove(0)).filter(|it| it.1 == 0.0);
+                largest_unread_group = unread.map(|it| it.0.rows).fold(largest_unread_group, f64::max);
             }
-            page
+            let page = aggregation.without_empty_groups(page)?;
+            if let Some(derived) = &self.derived {
+                replicated.add(&derived.calls, sample, aggregation, &page)?;
+            }
+            Ok(page)
         });
         let partial =
-            self.reducer.scaled(grouping, Box::new(replicating), (&self.analysis, &sample), self.receipt, others)?;
-        Ok(PartialResult { replicated: replicated.encode()?, ..partial })
+            self.reducer.scaled(grouping, Box::new(read_groups), (&self.analysis, sample), self.receipt, others)?;
+        Ok(PartialResult { replicated: replicated.encode()?, counted_rows, largest_unread_group, ..partial })
     }
 
     fn merge(
@@ -272,6 +315,8 @@ impl AnswerBuilder {
         let may_lack_groups = self.has_keys && sampled_rows.is_some_and(|rows| rows < MIN_ROWS_FOR_ALL_GROUPS);
         let for_all_groups =
             sampled_rows.filter(|_| may_lack_groups).map_or(1.0, |rows| MIN_ROWS_FOR_ALL_GROUPS as f64 / rows as f64);
+        let counted_rows = partials.iter().map(|partial| partial.counted_rows).sum::<f64>() / grouping.sets() as f64;
+        let lacks_group = partials.iter().any(|partial| partial.largest_unread_group > MIN_GROUP_SHARE * counted_rows);
         let undecided = self.reducer.membership.as_ref().map_or_else(Undecided::default, |membership| {
             let offered: usize = partials.iter().map(|partial| partial.scaled.offered).sum();
             let contenders = partials.iter().flat_map(|partial| &partial.contenders);
@@ -281,7 +326,8 @@ impl AnswerBuilder {
         let is_cut_short = shown.row_count > shown.rows.count;
         // Where the reducers judge which groups are shown, they allow for near ties, and the replicates do not.
         let unjudged = if self.reducer.membership.is_none() { spread.hidden_rows } else { 0 };
-        let at_most = match (may_lack_groups, undecided.forbids_stopping || unjudged > 0 || is_cut_short) {
+        let at_most = match (may_lack_groups || lacks_group, undecided.forbids_stopping || unjudged > 0 || is_cut_short)
+        {
             (true, _) => Precision::Imprecise,
             (false, true) => Precision::Usable,
             (false, false) => Precision::Sufficient,

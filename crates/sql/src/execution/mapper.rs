@@ -4,8 +4,10 @@
 
 use arrow::array::{AsArray, RecordBatch};
 use firstlight_compute::{Fetch, MapOutput, Page};
+use firstlight_estimator::CensusDesign;
 use firstlight_model::{BlockId, Chunk, Plan};
 
+use super::census::CensusTaker;
 use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
@@ -27,6 +29,7 @@ pub(crate) struct Mapper {
     is_nested: bool,
     /// Whether the query counts the sample's keys, in which case reducers make most of the observations.
     counts_keys: bool,
+    census: Option<CensusTaker>,
 }
 
 impl Mapper {
@@ -44,6 +47,7 @@ impl Mapper {
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
         let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?
             .assigning_units(needs_replicates(&grouping, pipeline.may_repeat_rows()));
+        let census = CensusTaker::new(split, plan, &grouping.aggregation, &reader)?;
         Ok(Mapper {
             reader,
             pipeline,
@@ -51,7 +55,13 @@ impl Mapper {
             grouping,
             is_nested: keys.inner_groups.is_some(),
             counts_keys: keys.counts_keys(),
+            census,
         })
+    }
+
+    /// Which chunks take a census, if any do.
+    pub(crate) fn census(&self) -> Option<CensusDesign> {
+        self.census.as_ref().map(|census| census.design.clone())
     }
 
     /// The most rows that the joins can make of one of the table's.
@@ -59,13 +69,16 @@ impl Mapper {
         self.pipeline.most_copies()
     }
 
-    pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        self.reader.fetch(block)
+    pub(crate) fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+        let own = self.reader.fetch(chunk.block)?;
+        let Some(census) = &self.census else { return Some(own) };
+        let all = futures::future::try_join_all([own].into_iter().chain(census.fetches(chunk)));
+        Some(Box::pin(async move { all.await.map(drop) }))
     }
 
     pub(crate) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (observe, weight) = (self.reader.observation(chunk), self.reader.weight(chunk.block));
-        if self.reader.can_mark_retired(chunk) && self.grouping.aggregation.is_observable() {
+        if self.reader.can_mark_retired(chunk) && self.grouping.aggregation.can_mark_retired() {
             let (page, skipped_records) = self.aggregate_with_retired(chunk.block)?;
             return Ok(MapOutput { page, weight, skipped_records });
         }
@@ -80,6 +93,9 @@ impl Mapper {
         if self.is_nested {
             // The groups of whole keys are not scaled up, and their observations would double the state.
             page = self.grouping.aggregation.retain_single_rows(&page)?;
+        }
+        if let Some(census) = &self.census {
+            page = census.add_to(page, chunk, &self.grouping.aggregation)?;
         }
         Ok(MapOutput { page, weight, skipped_records })
     }

@@ -11,6 +11,7 @@
 
 pub(crate) mod answers;
 pub(crate) mod caveats;
+mod census;
 mod early_answer;
 mod estimator_setup;
 pub(crate) mod finisher;

@@ -26,6 +26,9 @@ pub(crate) struct PartialResult {
     pub reasons: Vec<Option<Reason>>,
     /// How many qualifying rows the partition has in the whole levels of the table's kept sample.
     pub sampled_rows: u64,
+    /// The rows that a complete census has counted in the partition, and those of its largest group that is wholly unread.
+    pub counted_rows: f64,
+    pub largest_unread_group: f64,
     /// If estimates decide which groups are shown, those that are or could be.
     pub contenders: Vec<Contender>,
     /// An error at this cut that may not recur at the final one, such as a division by a count that is still zero.

@@ -43,7 +43,8 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     Ok(Arc::new(SampledProgram {
         schema,
         whole_keys: WholeKeys::new(&split, plan, &columns, mapper.most_copies())?,
-        answers: AnswerBuilder::new(&split, plan, columns, result_spill, || Ok(mapper.most_copies()))?,
+        answers: AnswerBuilder::new(&split, plan, columns, result_spill, || Ok(mapper.most_copies()))?
+            .with_census(mapper.census()),
         mapper,
         caveats,
     }))
@@ -71,7 +72,7 @@ impl Program for SampledProgram {
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-        self.mapper.fetch(chunk.block)
+        self.mapper.fetch(chunk)
     }
 
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {

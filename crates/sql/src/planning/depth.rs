@@ -38,6 +38,7 @@ pub(super) fn relative_variance(aggregation: &Aggregation, page: &Page) -> f64 {
         Formula::Count { count: measure }
         | Formula::Sum { sum: measure, .. }
         | Formula::Variance { squares: measure, .. } => of_total(measure),
+        Formula::Paired(_) => RELATIVE_VARIANCE_MAX,
     };
     aggregation.formulas().iter().flatten().map(|it| of_call(it).min(RELATIVE_VARIANCE_MAX)).fold(1.0, f64::max)
 }

@@ -3,7 +3,7 @@
 //! An interval narrows as the blocks of its own group are read. The groups that outrun a sample are the small ones, and
 //! they have few of the blocks.
 //!
-//! Invariant: a block's turn follows from its bounds in the index, and from the groups' sizes over the whole table. It never
+//! Invariant: a block's turn follows from its size and bounds in the index, and from the groups' sizes over the whole table. It never
 //! follows from the block's own sampled rows, or the unread blocks would be just those that the sample understates.
 
 use std::collections::BTreeMap;
@@ -15,6 +15,7 @@ use datafusion::logical_expr::Expr;
 use firstlight_compute::budget;
 use firstlight_estimator::MIN_GROUP_SHARE;
 use firstlight_model::{Chunk, Scan};
+use firstlight_storage::tables::Table;
 
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
@@ -24,6 +25,28 @@ use crate::operators::lineage::Lineage;
 const BLOCKS_MAX: u32 = 8192;
 /// Blocks are ranked in so many bands, within each of which they keep their random order.
 const BANDS: usize = 16;
+/// A block is small if the average row is in one of this many times its size.
+const SMALL_BLOCK_RATIO: f64 = 2.0;
+/// Small blocks go first only if they are one block in this many, and not just the ends of large files...
+const SMALL_BLOCKS_ONE_IN: usize = 4;
+/// ...and only in a scan of at most so many blocks, since every job's planner then passes over them.
+const SIZED_BLOCKS_MAX: u32 = 2048;
+
+/// The same scan of the table's own blocks, with the small ones first if they are many. They are then the table's small
+/// partitions, whose groups have the widest intervals and take the fewest rows to finish. This reads only the index.
+pub(super) fn small_blocks_first(scan: Scan, table: &Table) -> Scan {
+    if scan.len() > SIZED_BLOCKS_MAX {
+        return scan;
+    }
+    let weights = Vec::from_iter(scan.needed().flatten().map(|block| table.weight(block) as f64));
+    let usual = weights.iter().map(|weight| weight * weight).sum::<f64>() / weights.iter().sum::<f64>();
+    let is_small = |weight: f64| SMALL_BLOCK_RATIO * weight < usual;
+    if SMALL_BLOCKS_ONE_IN * weights.iter().filter(|&&weight| is_small(weight)).count() <= weights.len() {
+        return scan;
+    }
+    let small = Vec::from_iter(scan.in_order().filter(|chunk| is_small(table.weight(chunk.block) as f64)));
+    scan.prioritizing(&small)
+}
 
 /// The same scan of the table's own blocks, neediest first, if the first key of `split` is a bare column.
 pub(super) fn neediest_first(scan: Scan, split: &PlanSplit) -> Result<Scan> {

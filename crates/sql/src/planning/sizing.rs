@@ -12,7 +12,7 @@ use super::depth::share_to_take;
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
 use super::lookup::listed_blocks;
-use super::neediest::neediest_first;
+use super::neediest::{neediest_first, small_blocks_first};
 use super::sample;
 use super::union_sample::starting_with_samples;
 use crate::analysis::block_statistics::{block_statistics, union_statistics};
@@ -99,11 +99,14 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let for_copies = forecast.bytes_sent_by(request.placement.node_count(), rows) / RECEIVED_BYTES_FOR_A_REDUCER;
     wanted = wanted.max((for_copies.ceil() as u32).min(REDUCERS_FOR_RECURRING_KEYS));
     plan.reducers = options.reducers.unwrap_or(affordable_reducers(wanted, request.threads)).max(1);
-    if !options.blocking && KeyUse::of(&split).is_some_and(|it| it.design.counts_keys()) {
-        // Blocks split keys, so the table's own retire none.
-        if let Some(with_sample) = starting_with_sample(&plan, request, &split.path, 1.0) {
-            return Ok(with_sample);
-        }
+    if let Some(key_use) = KeyUse::of(&split).filter(|it| it.design.counts_keys() && !options.blocking)
+        && let Some(mut sampled) = starting_with_sample(&plan, request, &split.path, 1.0)
+    {
+        // Blocks split keys, so they retire no inner group. A block that is wholly in the sample could retire nothing.
+        sampled.planner.retires = key_use.nested.is_none()
+            && forecast.affordable_share(&split) >= 1.0
+            && unretired_blocks(&split.path, &plan.scan, &sampled.scan).is_empty();
+        return Ok(sampled);
     }
     let can_replicate = forecast.groups() <= REPLICATED_GROUPS_MAX as f64;
     if rolls_up && !options.blocking && can_replicate {
@@ -143,7 +146,7 @@ pub(crate) fn with_estimates(
     // A block of the sample that cannot be read is left for the job to report.
     let order = |scan: Scan| match request.options.neediest_first {
         true => neediest_first(scan.clone(), split).unwrap_or(scan),
-        false => scan,
+        false => small_blocks_first(scan, &split.path.table),
     };
     if let Some(mut sampled) = with_sample_and_order(&plan, request, &split.path, needed.min(affordable), order) {
         // Stages that sort long lists estimate from the lowest levels alone.
@@ -158,11 +161,15 @@ pub(crate) fn with_estimates(
     Plan { observed_ranks: observed_ranks(&scan, forecast), scan, ..plan }
 }
 
-/// The drawn rows of the blocks that a `plain` scan needs, and that have no chunk once it is `sampled`.
-fn unretired_rows(path: &ScanPath, plain: &Scan, sampled: &Scan) -> u64 {
+/// The blocks that a `plain` scan needs, and that have no chunk once it is `sampled`.
+fn unretired_blocks(path: &ScanPath, plain: &Scan, sampled: &Scan) -> Vec<BlockId> {
     let left_out = BlockSet::from_iter(plain.needed()).minus(&sampled.needed().collect());
-    let rows =
-        left_out.iter().filter(|&block| path.table.is_covered_by_sample(block)).map(|it| path.rows_in_block(it).max(1));
+    left_out.iter().filter(|&block| path.table.is_covered_by_sample(block)).collect()
+}
+
+/// The drawn rows of those blocks.
+fn unretired_rows(path: &ScanPath, plain: &Scan, sampled: &Scan) -> u64 {
+    let rows = unretired_blocks(path, plain, sampled).into_iter().map(|block| path.rows_in_block(block).max(1));
     rows.filter(|&rows| rows <= WHOLLY_DRAWN_ROWS_MAX).sum()
 }
 

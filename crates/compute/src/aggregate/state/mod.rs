@@ -44,6 +44,8 @@ pub(super) enum State {
     Values { input: ComparedArgument, counted: bool },
     /// Those of the counted values in state `all` that came from the table's sample, with their levels.
     SampledValues { all: usize, encoding: Encoding },
+    /// Those of the keys in state `all` that a retired row has had, or a row that was read whole.
+    RetiredKeys { all: usize, encoding: Encoding },
     /// A HyperLogLog sketch of the distinct values.
     Sketch(ComparedArgument),
 }
@@ -116,6 +118,11 @@ impl State {
         !matches!(addend, Addend::Product(_)) && addend.scale() <= SCALE_MAX && rows.is_zero_or_one(*argument)
     }
 
+    /// Whether retired rows add to this state. Only the estimator reads such a one.
+    pub fn holds_retired_values(&self) -> bool {
+        matches!(self, State::SampledValues { .. } | State::RetiredKeys { .. })
+    }
+
     pub fn stored_type(&self) -> DataType {
         match self {
             State::Count(_) => DataType::Int64,
@@ -123,6 +130,7 @@ impl State {
             State::Extreme { input, .. } => input.encoding.stored_type(),
             State::Values { input, counted } => values::stored_type(input.encoding.stored_type(), *counted),
             State::SampledValues { encoding, .. } => sampled_values::stored_type(encoding.stored_type()),
+            State::RetiredKeys { encoding, .. } => values::stored_type(encoding.stored_type(), false),
             State::Sketch(_) => DataType::Binary,
         }
     }
@@ -130,7 +138,7 @@ impl State {
     /// About how many bytes [`State::accumulate`] allocates for each row.
     pub fn scratch_bytes(&self) -> usize {
         match self {
-            State::Count(_) | State::SampledValues { .. } => 0,
+            State::Count(_) | State::SampledValues { .. } | State::RetiredKeys { .. } => 0,
             State::Sum(_) | State::Extreme { .. } => 8,
             State::Sketch(_) => 24,
             State::Values { .. } => 32,
@@ -155,6 +163,7 @@ impl State {
             State::Extreme { input, greatest } => extreme::accumulate(input, *greatest, rows),
             State::Values { input, counted } => values::accumulate(input, *counted, rows),
             State::SampledValues { encoding, .. } => sampled_values::none(encoding.stored_type(), rows.groups),
+            State::RetiredKeys { .. } => self.of_no_rows(rows.groups),
             State::Sketch(input) => sketch::accumulate(input, rows),
         }
     }
@@ -184,7 +193,7 @@ impl State {
             State::Count(_) => Ok(count::merge(columns, alignment)),
             State::Sum(sum) => sum.merge(columns, alignment),
             State::Extreme { greatest, .. } => extreme::merge(columns, *greatest, alignment),
-            State::Values { .. } => values::merge(columns, alignment),
+            State::Values { .. } | State::RetiredKeys { .. } => values::merge(columns, alignment),
             State::SampledValues { .. } => sampled_values::merge(columns, alignment),
             State::Sketch(_) => sketch::merge(columns, alignment),
         }

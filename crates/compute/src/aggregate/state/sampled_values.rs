@@ -3,7 +3,8 @@
 //! The exact state cannot serve for that. It also holds parts of levels and the table's own blocks, which are stretches
 //! of the table and not random samples of it, and merged counts cannot be told apart again.
 //!
-//! A level is named by the number under which its totals are observed. Rows that were read whole are one more level.
+//! A level is named by the number under which its totals are observed. Rows that were read whole are one more level,
+//! and so are retired rows.
 //!
 //! Invariant: a group's list is in order of value and then of level, and has no such pair twice. It has nothing of a
 //! level if the lower ones have [`ENOUGH_VALUES`]. Those only grow as pages merge, so the order of merges has no effect.
@@ -21,7 +22,7 @@ use super::union::Value;
 use super::values::{Lists, merge_values};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of_values, binary_rows, list_field, list_of};
-use crate::aggregate::moments::is_level_number;
+use crate::aggregate::moments::{is_level_number, is_retired};
 use crate::error::Result;
 
 /// This many values place a median within a fifth of a percentile. More would only add to the memory that the group's
@@ -57,7 +58,9 @@ fn last_level(levels: impl ExactSizeIterator<Item = BlockId>) -> Option<BlockId>
         return None;
     }
     let mut sizes = BTreeMap::<BlockId, usize>::new();
-    levels.filter(|&level| is_level_number(level)).for_each(|level| *sizes.entry(level).or_default() += 1);
+    levels
+        .filter(|&level| is_level_number(level) && !is_retired(level))
+        .for_each(|level| *sizes.entry(level).or_default() += 1);
     let mut values = 0;
     sizes.into_iter().find_map(|(level, size)| {
         values += size;
