@@ -195,7 +195,7 @@ impl AnswerBuilder {
             return Ok(None);
         };
         let state = Box::new(std::iter::once(Ok(zeros)));
-        self.reducer.scaled(grouping, state, (&self.analysis, &sample), self.receipt).map(Some)
+        self.reducer.scaled(grouping, state, (&self.analysis, &sample), self.receipt, Tally::default()).map(Some)
     }
 
     /// The rows of a window that has records, with the coordinator's operators run by `apply`. An open window's records
