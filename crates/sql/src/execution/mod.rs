@@ -11,6 +11,7 @@
 
 pub(crate) mod answers;
 pub(crate) mod caveats;
+mod census;
 mod early_answer;
 mod estimator_setup;
 pub(crate) mod finisher;
@@ -22,6 +23,7 @@ pub(crate) mod output;
 pub(crate) mod partial_result;
 pub(crate) mod program;
 mod reducer;
+mod refresh;
 pub(crate) mod replication;
 pub(crate) mod sample_reader;
 pub(crate) mod sampled_scan;

@@ -9,18 +9,24 @@ use arrow::compute::{sort_to_indices, take};
 use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
 use firstlight_compute::aggregate::Aggregation;
-use firstlight_compute::{Page, Pages};
+use firstlight_compute::runs::used_bytes;
+use firstlight_compute::{Page, Pages, budget};
 use firstlight_estimator::CutSample;
 
-use super::partial_result::{CandidateRows, PartialResult};
+use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::top_k::{TopK, TopKBuffer};
 use super::undecided::{Judge, LargestGroups};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::membership::Membership;
 use crate::analysis::split::PlanSplit;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::operators::limits::{MAX_BYTES, too_many_rows};
 use crate::operators::{Grouping, Pipeline, RowBatch};
+
+/// All the partitions' state of a second aggregate may take one of this many parts of a node's memory.
+const NODE_PARTS_FOR_REGROUPED: u32 = 4;
+/// However many the partitions, each may take the share of one in this many, since a few large groups fall unevenly.
+const UNEVEN_PARTITIONS_MAX: u32 = 32;
 
 /// The reduce task's part of a single-stage query.
 pub(crate) struct Reducer {
@@ -58,10 +64,8 @@ impl Reducer {
                 Some(regrouping) => regrouping.fold(&mut regrouped, &rows),
                 None => best.offer(rows, Ok),
             })?;
-            self.check_size(
-                best.held_bytes
-                    + regrouped.iter().map(|page| RowBatch::from(page.batch().clone()).bytes()).sum::<usize>(),
-            )?;
+            self.check_size(best.held_bytes)?;
+            self.check_regrouped(&regrouped)?;
         }
         let plain = match &self.regrouping {
             Some(regrouping) => state_of(regrouping, &regrouped)?,
@@ -77,6 +81,7 @@ impl Reducer {
         state: Pages<'_>,
         (analysis, sample): (&IntervalAnalysis, &CutSample<'_>),
         receipt: bool,
+        others: Tally,
     ) -> Result<PartialResult> {
         if let Some(regrouping) = &self.regrouping {
             return self.rolled_up((grouping, regrouping), state, sample, receipt);
@@ -84,7 +89,8 @@ impl Reducer {
         let aggregation = &grouping.aggregation;
         let mut best = self.top_k.start(false);
         let mut largest = self.membership.as_ref().map(|it| (it, LargestGroups::new(aggregation, it, self.reducers)));
-        let (mut groups, mut sampled_rows, mut best_plain) = (0, 0, self.top_k.start(false));
+        let (Tally { mut groups, mut sampled_rows, offered }, mut best_plain) = (others, self.top_k.start(false));
+        best.offered = offered;
         for page in state {
             let page = page?;
             groups += page.rows();
@@ -110,9 +116,11 @@ impl Reducer {
             let shown = survivors.as_ref().map(|survivors| &survivors.state);
             for page in shown.into_iter().chain([&largest.without(shown)?]) {
                 partial.contenders.extend(judge.contenders(page)?);
+                partial.leaders.extend(page.hashes());
             }
         }
         if let Some(Survivors { offered, mut rows, state }) = survivors {
+            partial.leaders.extend(state.hashes());
             let selection = analysis.selection(groups, offered > rows.count);
             (rows.carried, partial.reasons) = analysis.intervals(sample, aggregation, &state, &selection)?;
             partial.scaled = CandidateRows::new(offered, Some(rows))?;
@@ -147,6 +155,19 @@ impl Reducer {
         if bytes > self.max_bytes { Err(too_many_rows()) } else { Ok(()) }
     }
 
+    /// Fails if the coordinator could not hold as much of a second aggregate's state from every partition. Partial results
+    /// arrive there outside any query's budget, so they must be stopped here.
+    fn check_regrouped(&self, pages: &[Page]) -> Result<()> {
+        let parts = NODE_PARTS_FOR_REGROUPED * self.reducers.min(UNEVEN_PARTITIONS_MAX);
+        let of_node = budget::node_limit_bytes().map_or(u64::MAX, |bytes| bytes / u64::from(parts));
+        if pages.iter().map(used_bytes).sum::<u64>() <= of_node.min(self.max_bytes as u64) {
+            return Ok(());
+        }
+        Err(Error::refusal(
+            "The second aggregate is too large for one node; spread it with a lower --small-rows, or raise --memory",
+        ))
+    }
+
     /// Offers a page's `groups` to the top-k. Those that it keeps carry their aggregate state, to compute intervals
     /// from. Returns whether each group passed the filters on the way.
     fn offer_with_state(&self, mut groups: RowBatch, page: &Page, best: &mut TopKBuffer<'_>) -> Result<Vec<bool>> {
@@ -167,7 +188,7 @@ impl Reducer {
 }
 
 /// The state of a second aggregate, as the coordinator is sent it.
-fn state_of(regrouping: &Grouping, pages: &[Page]) -> Result<CandidateRows> {
+pub(super) fn state_of(regrouping: &Grouping, pages: &[Page]) -> Result<CandidateRows> {
     CandidateRows::new(0, Some(regrouping.aggregation.combine(pages)?.batch().clone().into()))
 }
 

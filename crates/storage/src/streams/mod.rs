@@ -1,10 +1,11 @@
 //! Streams: their logs, their sequencers' decisions, and their tables.
 //!
 //! ```text
-//! metadata   streams/NAME                the definition, or nothing while it is reserved   (`entry`)
+//! metadata   streams/NAME                the definition, or nothing while it is reserved
 //!            heads/ID/PARTITION          the latest decisions, and the fence          (`decisions`)
 //!            manifests/ID/PARTITION      which files hold the chunks so far           (`table`)
 //!            pins/ID                     which decisions queries still need           (`pins`)
+//!            clocks/ID/PARTITION         the time that its retention has seen pass    (`table`)
 //! store      streams/ID/decisions/...    earlier decisions, by the page
 //!            streams/ID/{table,rejected}/...
 //!            streams/ID/checkpoints/...  copies of the heads and the manifests        (`recovery`)
@@ -30,9 +31,9 @@ mod cache;
 mod chunk;
 mod chunk_rows;
 mod decisions;
-mod entry;
 mod log;
 mod pins;
+mod progress;
 mod recovery;
 mod remnant;
 mod replay;
@@ -54,7 +55,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stored::{decode, encode};
-use firstlight_model::stream::{Micros, PARTITIONS_MAX, StreamDefinition, StreamId};
+use firstlight_model::stream::{Micros, PARTITIONS_MAX, StreamDefinition, StreamEntry, StreamId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -65,11 +66,10 @@ pub use self::batch::Batch;
 use self::cache::StreamCache;
 pub use self::chunk::ChunkBuilder;
 pub use self::chunk_rows::ChunkRows;
-pub use self::decisions::SequencingProgress;
-use self::entry::StreamEntry;
-use self::log::Description;
+use self::log::{Description, Topic};
 pub use self::log::{Log, Logs, Message, Reader, Stamp, TopicWriter};
 pub use self::pins::Start;
+pub use self::progress::SequencingProgress;
 pub use self::replay::{ReaderBackoff, Replay};
 pub use self::salvage::Salvage;
 use self::shared_read::SharedRead;
@@ -249,11 +249,11 @@ impl Streams {
         let Some(stored) = meta.get(&key).await? else { return Ok(()) };
         let entry: StreamEntry = decode(&stored.value)?;
         if self.revoke_reservation(&entry.name).await? != Some(id) {
-            if !entry.topic().is_user_code {
-                self.logs()?.backend().remove(&entry.topic().name).await?;
+            if !Topic::of(&entry).is_user_code {
+                self.logs()?.backend().remove(&Topic::of(&entry).name).await?;
             }
             store.delete_prefix(&format!("streams/{id}")).await?;
-            for prefix in [decisions::heads_prefix(id), table::manifests_prefix(id), pins::key_of(id)] {
+            for prefix in [heads_prefix(id), table::manifests_prefix(id), pins::key_of(id), table::clocks_prefix(id)] {
                 for (key, stored) in meta.list(&prefix).await? {
                     meta.delete_if(&key, stored.version).await?;
                 }
@@ -308,15 +308,19 @@ impl Streams {
         if !(1..=PARTITIONS_MAX).contains(&partitions) {
             return Err(Failure::Permanent(format!("a stream has 1 to {PARTITIONS_MAX} partitions, not {partitions}")));
         }
-        let mut entry = StreamEntry { topic_id, warnings, ..StreamEntry::new(name, definition, created, partitions) };
+        let mut entry = StreamEntry {
+            topic_id,
+            warnings,
+            ..StreamEntry::new(StreamId(rand::random()), name, definition, created, partitions)
+        };
         // Opening validates the definition, before anything is stored.
         let mut stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
         entry.starts = stream.find_starts().await?;
         let Some(reservation) = self.reserve(name).await? else { return Ok(None) };
         // If this creation dies from here on, the tombstone gets its topic and files purged.
         self.write_tombstone(&entry).await?;
-        if !entry.topic().is_user_code {
-            let made = logs.create(&entry.topic().name, partitions).await?;
+        if !Topic::of(&entry).is_user_code {
+            let made = logs.create(&Topic::of(&entry).name, partitions).await?;
             entry.topic_id = made.description.id;
             entry.warnings = made.warnings;
         }
@@ -364,6 +368,10 @@ fn key_of(name: &str) -> String {
     format!("{STREAMS_PREFIX}{name}")
 }
 
+fn heads_prefix(id: StreamId) -> String {
+    format!("heads/{id}/")
+}
+
 /// Whether a name's value is a stream's entry, as opposed to an empty reservation.
 fn is_stream(stored: &meta::Entry) -> bool {
     !stored.value.is_empty()
@@ -393,7 +401,11 @@ pub(crate) async fn update<Value: Serialize + DeserializeOwned, Outcome>(
 /// Writes a key that should have only one writer. After a conflict or an unknown outcome, the writer must start again
 /// from what is stored.
 async fn fenced_put(meta: &MetaStore, key: &str, expected: Option<Version>, value: Bytes) -> Result<Version, Failure> {
-    match meta.put_if(key, expected, value).await? {
+    unless_fenced(key, meta.put_if(key, expected, value).await?)
+}
+
+fn unless_fenced(key: &str, outcome: Put) -> Result<Version, Failure> {
+    match outcome {
         Put::Written(version) => Ok(version),
         Put::Conflict => Err(Failure::Transient(format!("another node has taken over {key}"))),
     }
