@@ -29,6 +29,7 @@ BENCHMARKS = {
     "ids": Benchmark("ids", "distinct counts, self-joins, windows and lookups by id, from the samples of ids"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
+    "busy-day": Benchmark("busy_day", "80 or 800 analysts beside heavy jobs, with an exact lookup every second"),
     "saturation": Benchmark("saturation", "arrivals at one, two and four times what the cluster can finish"),
     "interfaces": Benchmark("interfaces", "a small result, an estimate and a million rows, through each interface"),
     "tpch": Benchmark("tpch", "TPC-H at scale 10, and again with a node killed in each query"),

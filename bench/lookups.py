@@ -32,6 +32,14 @@ def lookups(stage: Stage) -> Iterator[tuple[str, Query]]:
             yield kind, Query(kind, "exact", (), sql.format(row["customer_id"], hour_ends=first["ends"]))
 
 
+def print_lookups(alone_s: dict[str, list[float]], beside_s: dict[str, list[float]]) -> None:
+    rows = []
+    for kind in LOOKUPS:
+        alone, beside = median(alone_s[kind]), beside_s[kind]
+        rows.append([kind, *(f"{seconds:.2f}" for seconds in (alone, median(beside), max(beside), max(2, 5 * alone)))])
+    print_table(["lookup, seconds", "alone", "beside them: median", "slowest", "the aim"], rows)
+
+
 def main() -> None:
     parser = common_options(__doc__)
     parser.add_argument("--analysts", type=int, default=80, help="(default: 80)")
@@ -61,11 +69,7 @@ def main() -> None:
                 judge.check(recording, query)
             gaps_s += [longest_gap_s(it.recording) for it in played] + [longest_gap_s(it) for _, it in heavy]
 
-    rows = []
-    for kind in LOOKUPS:
-        alone, beside = median(alone_s[kind]), beside_s[kind]
-        rows.append([kind, *(f"{seconds:.2f}" for seconds in (alone, median(beside), max(beside), max(2, 5 * alone)))])
-    print_table(["lookup, seconds", "alone", "beside them: median", "slowest", "the aim"], rows)
+    print_lookups(alone_s, beside_s)
     p99_s = percentile(usable_s, 0.99)
     judge.conclude(
         [

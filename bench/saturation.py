@@ -18,7 +18,7 @@ from bench.analysts import longest_gap_s
 from bench.driver import Analyst, Ask, Conversation, Played, play
 from bench.lookups import lookups
 from bench.questions import heavy_question, questions
-from bench.scoring import Judge, percentile, print_table
+from bench.scoring import Judge, percentile, print_slowest, print_table
 from bench.stage import Stage, common_options, set_stage
 from support.accuracy import Truth
 from support.api import Api
@@ -83,32 +83,45 @@ def script(random: Random, mix: Mix, users: list[Api], per_second: float, second
     return analysts
 
 
-def summarise(judge: Judge, mix: Mix, played: list[Played], seconds: float) -> dict[str, str]:
+def spread(waits_s: list[float]) -> str:
+    return "; ".join(f"{percentile(waits_s or [math.nan], share):.2f}" for share in (0.5, 0.9, 0.99))
+
+
+def summarise(judge: Judge, mix: Mix, played: list[Played], seconds: float, capacity: float) -> dict[str, str]:
     accepted = [it for it in played if it.recording.lines]
-    waits_s: dict[str, list[float]] = {kind: [] for kind in [*SHARES, "afterwards"]}
-    exact_by_third = [0, 0, 0]
+    waits_s: dict[str, list[float]] = {kind: [] for kind in SHARES}
+    # A probe that is refused shows that the cluster is not back to normal.
+    waits_s["afterwards"] = [math.inf for it in played if it.ask.at_s > seconds and not it.recording.lines]
+    exact_by_minute, stops = [0] * max(1, round(seconds / 60)), []
     for it in accepted:
         kind, outcome = kind_of(it.ask, mix), judge.score(it.recording, it.ask.truth, "all queries")
         wait_s = outcome.usable_s if kind == "stops" else outcome.exact_s
         waits_s["afterwards" if it.ask.at_s > seconds else kind].append(wait_s)
+        if kind == "stops":
+            stops.append((outcome, it.ask.truth.query))
         if kind == "exact" and it.ask.at_s + wait_s < seconds:
-            exact_by_third[int(3 * (it.ask.at_s + wait_s) / seconds)] += 1
+            exact_by_minute[int(len(exact_by_minute) * (it.ask.at_s + wait_s) / seconds)] += 1
+    print_slowest(stops)
 
     gaps_s = [longest_gap_s(it.recording) for it in accepted]
-
-    def spread(kind: str) -> str:
-        return "; ".join(f"{percentile(waits_s[kind] or [math.nan], share):.2f}" for share in (0.5, 0.9, 0.99))
-
+    when_calm = capacity * SHARES["exact"] * seconds / len(exact_by_minute)
     return {
+        "exact jobs in each minute, % of the calm rate (goal: 80)": "; ".join(
+            f"{100 * finished / when_calm:.0f}" for finished in exact_by_minute
+        ),
+        "those who stop: median; p90; p99, s (goal at twice: 2)": spread(waits_s["stops"]),
+        f"new questions {SETTLING_S} s later: the same (goal: as when idle)": spread(waits_s["afterwards"]),
+        "lookups: the same": spread(waits_s["lookup"]),
+        "exact answers: the same": spread(waits_s["exact"]),
         "offered; refused": f"{len(played)}; {len(played) - len(accepted)}",
-        "exact jobs finished in each third": "; ".join(map(str, exact_by_third)),
         "heavy jobs finished": f"{sum(map(math.isfinite, waits_s['heavy']))} of {len(waits_s['heavy'])}",
-        "those who stop: median; p90; p99, s": spread("stops"),
-        "lookups: the same": spread("lookup"),
-        "exact answers: the same": spread("exact"),
-        f"new questions, {SETTLING_S} s later: the same": spread("afterwards"),
         "jobs with a refresh over 10 s; longest": f"{sum(gap_s > 10 for gap_s in gaps_s)}; {max(gaps_s):.1f}",
     }
+
+
+def waits_when_idle(judge: Judge, mix: Mix, user: Api) -> list[float]:
+    recordings = [(Conversation([user], ask, time.monotonic()).hold()[0], ask) for ask in mix["stops"][:PROBES]]
+    return [judge.score(recording, ask.truth, "all queries").usable_s for recording, ask in recordings]
 
 
 def compute_seconds(stage: Stage) -> Counter[str]:
@@ -151,13 +164,14 @@ def main() -> None:
         mix, judge, columns = mix_of(stage), Judge(stage.peer), []
         capacity = options.capacity or measure_capacity(mix, users)
         print(f"The capacity is {capacity:.1f} jobs a second. A wait of inf had not ended with the run.", flush=True)
+        print(f"When idle, the new questions take {spread(waits_when_idle(judge, mix, users[0]))} s.")
         for times in options.times:
             analysts = script(stage.random, mix, users, times * capacity, options.seconds)
             with ThreadPoolExecutor(1) as watcher:
                 shares = watcher.submit(shares_of_time, stage, options.seconds)
                 played, _ = play(analysts)
             time_row = {f"% of the time: {'; '.join(WORK)}": shares.result()}
-            columns.append(summarise(judge, mix, played, options.seconds) | time_row)
+            columns.append(summarise(judge, mix, played, options.seconds, capacity) | time_row)
     header = ["times the capacity", *(f"{times:g}" for times in options.times)]
     print_table(header, [[name, *(column[name] for column in columns)] for name in columns[0]])
     judge.conclude([])
