@@ -44,6 +44,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
 - 233 [The rush again, on a quiet machine](233-the-rush-again.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
+- 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
+- 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
 
 ## SQL, state and programs
 

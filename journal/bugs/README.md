@@ -6,8 +6,8 @@
 | Wrong answers | 198 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 109 | 28 |
-| **All** | 415 | 29 |
+| Other broken promises | 112 | 25 |
+| **All** | 418 | 26 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -394,10 +394,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
 | [A node that was frozen during an upgrade to a new format rejoins with its old build, and then no node of the new one can start](jobs-old-build-wakes-and-rejoins.md) | **open** | new |
-| [When one link between two nodes is down, a job in stages can go over 10 s without a refresh](jobs-one-link-down-delays-a-refresh.md) | **open** | new |
+| [When one link between two nodes is down, a job in stages can go over 10 s without a refresh](jobs-one-link-down-delays-a-refresh.md) | fixed | new |
 | [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | fixed | new |
 | [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |
-| [A program's reducer that is being rebuilt on a busy node waits for a starved node, so a refresh can take over 10 s](jobs-program-waits-for-a-starved-node.md) | **open** | new |
+| [A program's reducer that is being rebuilt on a busy node waits for a starved node, so a refresh can take over 10 s](jobs-program-waits-for-a-starved-node.md) | fixed | new |
 | [When most nodes restart, a rebuild stays on a busy survivor after they are back, so a refresh can take far over 10 s](jobs-rebuild-stays-on-a-busy-survivor.md) | fixed | new |
 | [A query's reducer that has left a starved node waits for that node's retained runs, and the refresh is late](jobs-rebuild-waits-for-a-starved-node.md) | fixed | new |
 | [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | fixed | new |
@@ -408,7 +408,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query with no `FROM`, whose large tables were all in scalar subqueries, had no early answers](jobs-scalar-subquery-has-no-early-answer.md) | fixed | batch, by reading |
 | [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |
 | [On a table of a few million rows, early answers can shuffle over twice what `--blocking` does](jobs-small-table-shuffles-more.md) | **open** | suite 9 |
-| [A node that is stopped for most of each second is found starved only after 5 s, so a refresh can take over 10 s](jobs-starved-node-is-found-late.md) | **open** | new |
+| [A node that is stopped for most of each second is found starved only after 5 s, so a refresh can take over 10 s](jobs-starved-node-is-found-late.md) | fixed | new |
 | [A cancelled job can stop with no rows, though its last cut has an answer](jobs-stop-without-rows.md) | fixed | new |
 | [A temporary fault of the store fails a job](jobs-store-outage-fails-jobs.md) | fixed | protocol 7, batch 11 |
 | [A client's stream is ended while a starved coordinator is slow to hand its job over](jobs-stream-ends-during-a-slow-handover.md) | fixed | new |

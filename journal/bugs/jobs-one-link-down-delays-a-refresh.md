@@ -1,6 +1,6 @@
 # When one link between two nodes is down, a job in stages can go over 10 s without a refresh
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the eighth auditor; the fourth had seen such a wait
@@ -17,4 +17,7 @@ two nodes dies at that moment instead, the gap is 8.0 to 8.8 s.
 
 **Tried.** Counting a pull's first silence toward the 4 s, which left the gap at 11.1 s. A shorter wait would need measuring under load, since it risks needless moves.
 
-**Cost.** None.
+**Fix.** The reducers of a job in stages watch each other, if they are on at most 16 nodes. Once two find each other dead, while the coordinator hears both, one of them
+loses its tasks. That takes 2 s from the fault, whether or not a pull is under way.
+
+**Cost.** Pings between those nodes when they are quiet. A job with more reducers still waits for its pulls to fail for 4 s.

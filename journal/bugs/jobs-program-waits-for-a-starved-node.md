@@ -1,6 +1,6 @@
 # A program's reducer that is being rebuilt on a busy node waits for a starved node, so a refresh can take over 10 s
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the simulator
@@ -14,4 +14,7 @@
 deterministic, two that used to finish then failed. Nothing says beforehand whether a program is deterministic, and a late
 refresh is better than a failed job, so programs wait as they did.
 
-**Cost.** None yet.
+**Fix.** A batch program waits only 1 s too, and its reducer remembers what it then held. If the chunks that are mapped again differ from those committed,
+it goes back to that state, and waits for the starved node as before. A program's recomputed parcels are no longer retained, or that second search would fetch them.
+
+**Cost.** A program that is not deterministic maps those chunks for nothing, and is still late. A continuous program waits as it did.

@@ -18,7 +18,7 @@ everywhere else.
 only 1 s. Then their chunks are mapped again, and whichever comes first is folded. The story's wait is now 5.0 s. A blocking
 job waits as before, since it has neither refreshes nor checkpoints. So does a user's program, which fails if it is not
 deterministic and its committed chunks are mapped again.
-[That wait is still open](jobs-program-waits-for-a-starved-node.md).
+[That wait was mended later](jobs-program-waits-for-a-starved-node.md).
 
 **Cost.** Chunks that only a starved node holds, and no checkpoint, may be mapped again where they would have been fetched.
 Over 72 variants of the story, that added at most 1.2% to the chunks mapped, and 0.1 s to a wait. With 200 partitions, whose

@@ -1,6 +1,6 @@
 # A node that is stopped for most of each second is found starved only after 5 s, so a refresh can take over 10 s
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the sixth auditor
@@ -20,7 +20,10 @@ has paused only once, since they keep the vitals that it sent on waking until a 
 help a starved coordinator, which acts on its own verdict. Counting separate late reports might tell the two cases apart,
 but needs measuring under real load, since the simulator's slow nodes tick on time.
 
-**Cost.** None yet.
+**Fix.** After one pause a node's stretch falls within 0.9 s. So a slow node that says afresh, that much later, that it is as late as before has stood still twice.
+That time then counts in full, for itself and for its peers, provided that most nodes are on time. `a_peer_whose_lateness_is_fading_is_not_found_starved_any_sooner` checks the other case.
 
-**Attacked.** There is no fix to attack. A second reader checked that the test uses no clock, so it fails every time, and that
-only the late verdict gives the expected panic: a node that is never found fails the test.
+**Cost.** A node that pauses for a second, twice in a row, may lose its reducers.
+
+Any other slowdown must now last 0.9 s, not 0.7. In one run of `nothing_moves_while_every_node_is_slow`, a coordinator whose peers had finished mapping
+found itself starved before their next pings had been answered.

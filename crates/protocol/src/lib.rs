@@ -76,7 +76,7 @@ pub use scheduling::{
 };
 pub use sequencer::{NextStep, Probe, Sequencer};
 pub use sink::SinkStep;
-pub use spec::{JobSpec, REFRESH_MAX, Time};
+pub use spec::{JobSpec, REFRESH_MAX, SMALL_PARCEL_CHUNKS, Time};
 pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};
 pub use takeover::{Shard, Succession, TakeoverStep, successor_in_larger_build};
 pub use window_progress::{Base, EmittedWindows, EpochStart, Published, WindowClose, WindowProgress};

@@ -96,6 +96,8 @@ pub struct Report {
     pub stuck_on: Vec<Stall>,
     /// Reducers to which the last attempt to send a slice failed. One such failure may mean nothing.
     pub unreached: Vec<ReduceTask>,
+    /// The other reducers' nodes that this node's detector finds dead, if its stages need their output.
+    pub unheard: Vec<NodeId>,
     /// Tasks that the worker has had to give up, and that are still in its assignment.
     pub task_failures: Vec<TaskFailure>,
     /// How many chunks the worker has mapped in all.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use firstlight_model::{Chunk, Continuous, Label, Plan, Scan, StageGraph, Work};
 
-use crate::Commit;
+use crate::{Commit, Phase};
 
 /// Nearly every estimate is good long before this many chunks are in.
 const FIRST_RANKS: u32 = 2048;
@@ -30,6 +30,16 @@ pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(400);
 
 /// The most map tasks that are asked to send for one refresh, so that its cost does not grow with the cluster.
 pub(crate) const SENDERS_MAX: usize = 48;
+
+/// A parcel of no more chunks than this passes the larger ones on its way, so a refresh can count on it.
+pub const SMALL_PARCEL_CHUNKS: u64 = 4;
+
+/// A wide job with large state keeps about this many small parcels uncommitted. When all its nodes send at once, no large
+/// parcel is whole for many seconds, and refreshes are then made of these.
+pub(crate) const RESERVE_PARCELS: u32 = 12;
+
+/// The planner gives a job this many partitions only if its state is large.
+const LARGE_STATE_REDUCERS: u32 = 8;
 
 /// The part of a plan that the protocol acts on.
 #[derive(Clone, Debug)]
@@ -81,6 +91,12 @@ impl JobSpec {
     /// Whether the job must wait for its turn to finish. The others have floors of their own.
     pub(crate) fn needs_admission(&self) -> bool {
         self.continuous.is_none() && !self.is_upkeep
+    }
+
+    /// Whether the job keeps [`RESERVE_PARCELS`] while it is wide and in this `phase`.
+    pub(crate) fn keeps_a_reserve(&self, phase: Phase) -> bool {
+        let is_opening = matches!(phase, Phase::Opening { .. });
+        self.reducers >= LARGE_STATE_REDUCERS && !self.blocking && self.needs_admission() && !is_opening
     }
 
     /// Whether the job's first chunks are a sample's.

@@ -50,7 +50,7 @@ impl From<SubmitError> for Refused {
             }
             SubmitError::Overloaded => {
                 let message = format!(
-                    "the cluster has as many queued jobs as it can keep refreshed; try again in {OVERLOAD_RETRY_S} s, or \
+                    "the cluster has as many jobs as it can keep up with; try again in {OVERLOAD_RETRY_S} s, or \
                      cancel some of yours"
                 );
                 Refused { retry_after_s: OVERLOAD_RETRY_S, ..Refused::new(StatusCode::TOO_MANY_REQUESTS, message) }

@@ -58,6 +58,7 @@ impl World {
         watchlist.nodes.extend(&watchlist.followed);
         let process = self.process(id);
         watchlist.nodes.extend(process.coordinator_driver.iter().flat_map(|driver| driver.watched()));
+        watchlist.nodes.extend(process.worker_driver.iter().flat_map(|driver| driver.worker.watched()));
         if let Some(named) = process.hint {
             let succession = Succession {
                 me: id,

@@ -32,7 +32,7 @@ const FULL_CHECKPOINT_PERCENT: u32 = 30;
 pub(crate) const HUGE: u32 = 100;
 
 pub(crate) struct WorkerDriver {
-    worker: Worker<Data>,
+    pub(crate) worker: Worker<Data>,
     busy_threads: u32,
     /// Computing that is under way. It is cancelled, and its data freed, when the job ends here.
     tasks: BTreeMap<u64, Callback>,

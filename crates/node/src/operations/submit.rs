@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::follow::Feed;
 use super::planning::Planner;
-use super::retry_briefly;
+use super::{retry_briefly, retry_if_late};
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Halt, JobRecords, RequestDigest};
 use crate::cluster::wire::{Message, encode};
@@ -53,7 +53,7 @@ pub(crate) struct Accepted {
 pub enum SubmitError {
     /// The idempotency key names a job that a different request started.
     KeyReused,
-    /// This node can keep no more queued jobs refreshed, and the user has at least their share of them.
+    /// This node can keep up with no more jobs, and the user has at least their share of them.
     Overloaded,
     /// The job could not be planned or stored.
     Failed(Failure),
@@ -128,15 +128,17 @@ impl Submitter {
         let _counted = self.under_way.enter();
         let request = request_digest(user, &submission);
         let (stops_early, share) = (submission.options.until_error.is_some(), self.planner.pool.queued_refresh_share());
-        let is_refused = self.runner.waitlist.waitlist.lock().refuses(user, stops_early, share);
+        let is_refused = self.planner.pool.is_swamped_by(user)
+            || self.runner.waitlist.waitlist.lock().refuses(user, stops_early, share);
         // A repeat is owed the job that its first attempt started.
         if is_refused && (!may_repeat || self.records.plan_without_text(id).await?.is_none()) {
             return Err(SubmitError::Overloaded);
         }
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission)));
-            let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
+            let planned = abandoned
+                .run_until_cancelled(Box::pin(retry_if_late(|| self.planner.plan(id, user, submission.clone()))));
+            let (planned, room) = join(planned, Box::pin(retry_if_late(|| self.records.check_room(user)))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
             self.outputs.prepare(id, &planned.plan).await.map(|()| planned)

@@ -196,6 +196,11 @@ impl Pool {
         self.0.state.lock().queue.is_over_share(user)
     }
 
+    /// See [`RunQueue::is_swamped_by`].
+    pub(crate) fn is_swamped_by(&self, user: &str) -> bool {
+        self.0.state.lock().queue.is_swamped_by(user)
+    }
+
     /// See [`RunQueue::served`].
     pub(crate) fn served(&self, class: Class) -> Duration {
         self.0.state.lock().queue.served(class)

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{self, Purpose, Run, RunWriter, Snapshot};
 use firstlight_model::{Failure, Label, StageId};
-use firstlight_protocol::{Digest, Piece};
+use firstlight_protocol::{Digest, Piece, SMALL_PARCEL_CHUNKS};
 use firstlight_storage::shared::FrameReader;
 use firstlight_transport::Call;
 use futures::TryFutureExt;
@@ -32,8 +32,7 @@ const PLAIN_PER_ENCODED_BYTE: u64 = 3;
 /// How many incoming groups a job may be buffering at once, for each compute thread.
 const RECEIVE_BUFFERS_PER_THREAD: usize = 4;
 
-/// A slice of no more chunks or bytes than these may be all that a refresh waits for, so it passes the larger ones.
-const SMALL_SLICE_CHUNKS: u64 = 4;
+/// A slice of no more than this passes the larger ones, however many chunks it has.
 const SMALL_SLICE_BYTES: usize = 16 << 10;
 
 /// A destination of encoded pages.
@@ -105,8 +104,7 @@ impl PageTransfer {
     ) -> Result<Option<Run>, TransferError> {
         let scope = &self.scope;
         let merger = YieldingProgram::load(scope).await.map_err(TransferError::Local)?.into_merger(stage);
-        let priority =
-            if S::DELAYS_ANSWERS { scope.priority_to_send(&snapshot) } else { Priority::Of(scope.job.id) };
+        let priority = if S::DELAYS_ANSWERS { scope.priority_to_send(&snapshot) } else { Priority::Of(scope.job.id) };
         let (job, group_bytes) = (scope.job.id, self.group_bytes());
         // A channel of one group is the backpressure: the next is encoded while the last is being sent, and no more.
         let (groups, mut encoded) = mpsc::channel(1);
@@ -192,7 +190,12 @@ impl PageTransfer {
     }
 
     /// Stores all the pages of `source` as one run, which holds the chunks in `label`.
-    pub(super) async fn receive(&self, label: &Label, is_slice: bool, source: &mut impl PageSource) -> Result<Data, TransferError> {
+    pub(super) async fn receive(
+        &self,
+        label: &Label,
+        is_slice: bool,
+        source: &mut impl PageSource,
+    ) -> Result<Data, TransferError> {
         let run_store = &self.scope.run_store;
         let mut writer = RunWriter::new(run_store, Purpose::Reducing);
         let mut has_ended = false;
@@ -209,11 +212,10 @@ impl PageTransfer {
                 group.extend(record);
             }
             // Storing one group is a short step, however long the run is.
-            let is_bulk = is_slice && label.len() > SMALL_SLICE_CHUNKS && bytes > SMALL_SLICE_BYTES;
+            let is_bulk = is_slice && label.len() > SMALL_PARCEL_CHUNKS && bytes > SMALL_SLICE_BYTES;
             let priority = if is_bulk { Priority::Shuffle } else { Priority::QuickOf };
             let task = async move { Ok(store_group(group, &mut writer).map(|()| writer)) };
-            writer =
-                self.decoders.run(priority(self.scope.job.id), task).await.map_err(TransferError::Local)??;
+            writer = self.decoders.run(priority(self.scope.job.id), task).await.map_err(TransferError::Local)??;
         }
         // The label is attached only now, so data that was cut short can never pass for the whole.
         writer.finish().and_then(|run| data_of(run_store, label, run)).map_err(TransferError::Local)

@@ -28,6 +28,10 @@ const LINGER: Duration = Duration::from_secs(1);
 /// if that would bring in at least this many more nodes.
 const LINGER_FROM_NODES: usize = 32;
 
+/// A wide job that has begun pauses or resumes only once its place has said so for this long. Each change is a message to
+/// every node, and many jobs that overtake it are cancelled a moment later.
+const TURN_SETTLES_AFTER: Duration = Duration::from_millis(300);
+
 /// A job that has mapped nothing for this much of its turn is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
@@ -42,6 +46,8 @@ pub(super) struct Admission {
     /// When the job stopped opening.
     opened_at: Option<Time>,
     place: Option<u32>,
+    /// When the job's phase last agreed with its place.
+    agreed_at: Time,
     need: Option<Need>,
     /// The latest answer's verdict, and whether the horizon has yet to follow it.
     verdict: Option<Verdict>,
@@ -58,8 +64,20 @@ impl Admission {
             Phase::Queued | Phase::Finishing => (spec.scan.len(), Some(now)),
         };
         let (place, need, verdict, is_horizon_due, is_announced) = Default::default();
-        let (started, progress) = (now, (0, now));
-        Admission { spec, started, goal, opened_at, place, need, verdict, is_horizon_due, progress, is_announced }
+        let (started, agreed_at, progress) = (now, now, (0, now));
+        Admission {
+            spec,
+            started,
+            goal,
+            opened_at,
+            place,
+            agreed_at,
+            need,
+            verdict,
+            is_horizon_due,
+            progress,
+            is_announced,
+        }
     }
 
     /// What the job's ticket should say, if it should have one.
@@ -148,16 +166,22 @@ impl Admission {
         // State grows at most in proportion to what is read.
         let at_the_end =
             state_bytes.checked_div(read).map_or(u64::MAX, |it| it.saturating_mul(self.spec.scan.len().into()));
+        let has_begun = is_finishing || self.need.is_some_and(|need| need.has_begun);
         self.need = Some(Need {
             work_left,
             state_bytes: if forecast.has_large_output { at_the_end } else { 0 },
-            has_begun: is_finishing || self.need.is_some_and(|need| need.has_begun),
+            has_begun,
             is_finishing,
             is_stalled: now - self.progress.1 > STALLED_AFTER,
             is_unwatched: state.is_unwatched,
         });
         // Pausing a job that has read everything would only keep its memory from being freed.
-        self.place.map(|place| if place == 0 || state.commit.complete { Phase::Finishing } else { Phase::Queued })
+        let phase = if self.place? == 0 || state.commit.complete { Phase::Finishing } else { Phase::Queued };
+        if phase != state.phase && has_begun && peers.is_wide() && now - self.agreed_at < TURN_SETTLES_AFTER {
+            return Some(state.phase);
+        }
+        self.agreed_at = now;
+        Some(phase)
     }
 
     fn may_open(&self, now: Time, forecast: &Forecast, work_left: Duration) -> bool {

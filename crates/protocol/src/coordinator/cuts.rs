@@ -21,7 +21,7 @@ use super::action::{CoordinatorAction, Verdict};
 use super::answer::AnswerState;
 use super::cut_size::CutSize;
 use super::map_tasks::{self, offers_of};
-use super::parcels::{Parcels, extend_cut, nodes_put_off};
+use super::parcels::{Parcels, extend_cut, tasks_put_off};
 use super::ramp_up::RampUp;
 use super::refresh::RefreshTimer;
 use super::urging::Urging;
@@ -177,9 +177,9 @@ impl CutAdvancer {
         if !(is_answered || self.may_abandon_estimate(now, state, answer)) || state.commit.complete {
             return None;
         }
-        let put_off = nodes_put_off(state, peers, ramp_up);
+        let put_off = self.put_off(now, state, peers);
         let (due, ahead): (Vec<&MapTask>, Vec<&MapTask>) =
-            state.advancing().partition(|task| ramp_up.is_due(task) && !put_off.contains(&task.node));
+            state.advancing().partition(|task| ramp_up.is_due(task) && !put_off.contains(&task.id));
         let chunks_offered = |tasks: &[&MapTask]| -> u64 {
             tasks.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| offer.label.len()).sum()
         };
@@ -192,7 +192,8 @@ impl CutAdvancer {
         let reaches_end = offered + offered_ahead >= state.chunks_before(&self.end);
         // The pause after stages is for the sake of mapping, so it ends when mapping waits for an answer or a commit.
         let is_paused = || self.refresh.is_paused(now) && !ramp_up.is_under_way() && !mapping_lacks_room(state, peers);
-        let may_be_last = || reaches_end && state.chunks_before(&self.end) <= self.size.allowance(&self.spec, state, peers);
+        let may_be_last =
+            || reaches_end && state.chunks_before(&self.end) <= self.size.allowance(&self.spec, state, peers);
         if !is_answered && !may_be_last() || !reaches_end && is_paused() {
             return None;
         }
@@ -270,7 +271,9 @@ impl CutAdvancer {
         peers: &mut Peers,
     ) -> bool {
         let allowance = self.size.allowance(&self.spec, writer.state(), peers);
-        let parcels = extend_cut(writer.edit_deferred(), which, allowance, ramp_up, peers);
+        let put_off = self.put_off(now, writer.state(), peers);
+        let is_due = |task: &MapTask| ramp_up.is_due(task) && !put_off.contains(&task.id);
+        let parcels = extend_cut(writer.edit_deferred(), which, allowance, is_due, peers);
         if parcels.is_empty() {
             return false;
         }
@@ -283,6 +286,11 @@ impl CutAdvancer {
         self.refresh.on_cut(now);
         self.waiting = OfferWait::default();
         true
+    }
+
+    fn put_off(&self, now: Time, state: &JobState, peers: &Peers) -> BTreeSet<MapTaskId> {
+        let is_late = now - self.last_answered >= STARVED_AFTER || self.urging.follows_a_recovery();
+        tasks_put_off(&self.spec, state, peers, is_late)
     }
 
     /// Withdraws the map tasks that are done, and those that overlap the cut because another run of their chunks won.

@@ -347,6 +347,9 @@ impl Coordinator {
             self.cuts.set_end(end);
         }
         self.reconcile(now);
+        if !self.spec.blocking && self.spec.continuous.is_none() {
+            self.speculation.collect_from_stragglers(self.writer.state(), actions);
+        }
     }
 
     /// Takes the answer at the current cut a step further, if it can be.

@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use firstlight_model::NodeId;
 
 use super::map_tasks::offers_of;
-use super::ramp_up::RampUp;
 use crate::health::peers::Peers;
-use crate::{JobState, MapTask, MapTaskId, Offer, ParcelId};
+use crate::spec::RESERVE_PARCELS;
+use crate::{JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, SMALL_PARCEL_CHUNKS};
 
 /// How many of each map task's offered parcels to commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,20 +27,17 @@ pub(super) fn extend_cut(
     state: &mut JobState,
     which: Parcels,
     allowance: u64,
-    ramp_up: &RampUp,
+    is_due: impl Fn(&MapTask) -> bool,
     peers: &Peers,
 ) -> Vec<ParcelId> {
     let limit = if which == Parcels::First { 1 } else { usize::MAX };
-    let put_off = nodes_put_off(state, peers, ramp_up);
-    let is_due = |task: &MapTask| ramp_up.is_due(task) && !put_off.contains(&task.node);
     let tasks = state.advancing().filter(|task| which == Parcels::All || is_due(task));
     let mut offers: BTreeMap<MapTaskId, &[Offer]> =
         tasks.map(|task| (task.id, offers_of(task, state, peers))).collect();
     let mut tasks = Vec::from_iter(&mut state.map_tasks);
     if offers.values().copied().flatten().map(|offer| offer.label.len()).sum::<u64>() > allowance {
         // Nodes that need the room go first, and then the maps that the cut has least of.
-        let has_room = |task: &MapTask| peers.report(task.node).is_none_or(|report| !report.lacks_room);
-        tasks.sort_by_cached_key(|task| (has_room(task), Reverse(task.todo.len())));
+        tasks.sort_by_cached_key(|task| (has_room(task, peers), Reverse(task.todo.len())));
     }
     let (mut parcels, mut gained) = (Vec::new(), 0);
     for task in tasks {
@@ -62,12 +59,31 @@ pub(super) fn extend_cut(
     parcels
 }
 
-/// The starved nodes whose large parcels a refresh leaves out, so long as other nodes map. Such a node is about to lose
-/// its reducers, and their rebuild would have to map again what it had committed.
-pub(super) fn nodes_put_off(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> BTreeSet<NodeId> {
-    if ramp_up.is_under_way() || state.window_progress.is_some() || state.commit.seq == 0 {
+/// The tasks whose offers a refresh leaves out. One that `is_late` takes a parcel from the reserve.
+pub(super) fn tasks_put_off(spec: &JobSpec, state: &JobState, peers: &Peers, is_late: bool) -> BTreeSet<MapTaskId> {
+    if state.horizon.is_some() || state.window_progress.is_some() || state.commit.seq == 0 {
         return BTreeSet::new();
     }
+    let nodes = nodes_put_off(state, peers);
+    let mut tasks = BTreeSet::from_iter(state.advancing().filter(|it| nodes.contains(&it.node)).map(|it| it.id));
+    if spec.keeps_a_reserve(state.phase) && peers.is_wide() {
+        let is_small = |task: &&MapTask| match offers_of(task, state, peers) {
+            [offer] => offer.label.len() <= SMALL_PARCEL_CHUNKS && offer.label.len() < task.todo.len(),
+            _ => false,
+        };
+        let reserve = state.advancing().filter(is_small).filter(|task| has_room(task, peers));
+        tasks.extend(reserve.take(RESERVE_PARCELS as usize).skip(is_late.into()).map(|task| task.id));
+    }
+    tasks
+}
+
+fn has_room(task: &MapTask, peers: &Peers) -> bool {
+    peers.report(task.node).is_none_or(|report| !report.lacks_room)
+}
+
+/// The starved nodes whose large parcels a refresh leaves out, so long as other nodes map. Such a node is about to lose
+/// its reducers, and their rebuild would have to map again what it had committed.
+fn nodes_put_off(state: &JobState, peers: &Peers) -> BTreeSet<NodeId> {
     let is_put_off = |&node: &NodeId| {
         peers.health().is_starved(node) && peers.report(node).is_some_and(|it| it.has_large_output && !it.lacks_room)
     };

@@ -3,6 +3,8 @@
 //! The straggler keeps its task. From outside, a slow node looks the same as one very large block, and taking that
 //! block away from node after node would never finish it.
 //!
+//! The other runs start at the cut. So a straggler is first asked for what it has mapped, which then need not be redone.
+//!
 //! Time in a node's queue does not make a task a straggler, since the other nodes are usually as busy. That has a limit:
 //! once all the others have long finished their parts of a scan, the last node's tasks are judged by the wall clock.
 //!
@@ -15,12 +17,13 @@ use std::time::Duration;
 
 use firstlight_model::NodeId;
 
+use super::action::CoordinatorAction;
 use super::map_tasks::{self, offers_of};
 use super::placement::assign_by_affinity;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
 use crate::spec::REPORT_PERIOD;
-use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Phase, Reason, Remedy, Time};
+use crate::{JobSpec, JobState, MapPurpose, MapTask, MapTaskId, Phase, Reason, Remedy, Time};
 
 /// Map rates are measured with warm caches, and a speculative run starts cold. Ignoring that floods the object store.
 const COLD_CACHE_SLOWDOWN: u32 = 16;
@@ -40,6 +43,8 @@ const TAIL_SLOWDOWN_MAX: u32 = 3;
 #[derive(Default)]
 pub(super) struct Speculation {
     lagging_since: BTreeMap<MapTaskId, Time>,
+    /// The lagging tasks that have been asked to send what they have.
+    collected: BTreeSet<MapTaskId>,
     /// The tasks that were unfinished when only their node had any.
     last_tasks: BTreeMap<MapTaskId, Backlog>,
     /// The tasks that were unfinished when the scan's tail began.
@@ -109,18 +114,32 @@ impl Speculation {
         });
         let since = |id| self.lagging_since.get(&id).copied().unwrap_or(now);
         self.lagging_since = lagging.map(|task| (task.id, since(task.id))).collect();
-        let lag_min = peers.health().timeouts().lag;
-        let Some((&id, _)) = self.lagging_since.iter().find(|&(_, &since)| now - since >= lag_min) else { return };
-
-        let Some(straggler) = state.map_tasks.iter().find(|task| task.id == id) else { return };
+        let timeouts = peers.health().timeouts();
+        let has_lagged_long = |task: &&&MapTask| {
+            // Mapped chunks are waited for as long as mapping them again would take (ski rental).
+            let unmapped = peers.map_task_report(task).map_or(u64::MAX, |report| report.unmapped.into());
+            let at_stake = (per_chunk * task.todo.len().saturating_sub(unmapped) as u32).min(timeouts.straggler);
+            self.lagging_since.get(&task.id).is_some_and(|&since| now - since >= timeouts.lag.max(at_stake))
+        };
+        let Some(straggler) = unfinished.iter().find(has_lagged_long) else { return };
         // Each level of a sample is a small task, and the next answer needs them all, so they go together.
         let is_sibling = |task: &MapTask| {
             task.node == straggler.node && spec.is_in_sample(&straggler.todo) && spec.is_in_sample(&task.todo)
         };
-        let chosen = unfinished.iter().filter(|task| task.id == id || is_sibling(task));
+        let chosen = unfinished.iter().filter(|task| task.id == straggler.id || is_sibling(task));
         let (node, chosen) = (straggler.node, Vec::from_iter(chosen.map(|task| task.id)));
         writer.record_verdict(node, Reason::SlowMapping, Remedy::Speculated);
         chosen.into_iter().for_each(|id| speculate(spec, writer, id, &idle));
+    }
+
+    /// Asks each task that has begun to lag to send its open parcel.
+    pub(super) fn collect_from_stragglers(&mut self, state: &JobState, actions: &mut Vec<CoordinatorAction>) {
+        self.collected.retain(|id| self.lagging_since.contains_key(id));
+        for task in state.unspeculated().filter(|task| self.lagging_since.contains_key(&task.id)) {
+            if self.collected.insert(task.id) {
+                actions.push(CoordinatorAction::Collect { to: task.node, map_task: task.id, must_map: false });
+            }
+        }
     }
 
     /// The tasks that `finished` nodes would end sooner, the slowest first, each with its node and its helpers.

@@ -35,6 +35,9 @@ const LATE_STRETCH: u32 = 5;
 /// finds itself starved at only this many times the median.
 const LATE_TIMES_THE_MEDIAN: u32 = 2;
 
+/// After one pause, a stretch of [`LATE_STRETCH`] or more has fallen within this time.
+const STRETCH_FALLS_WITHIN: Duration = Duration::from_millis(900);
+
 /// A message between two nodes' detectors. It may be lost, and travels with its sender's [`Vitals`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HealthMessage {
@@ -87,6 +90,10 @@ struct Probe {
     vitals: Option<Vitals>,
     /// For how long the node's slowdown has been far above the median.
     starved_for: Duration,
+    /// Whether `vitals` came since the last tick.
+    is_fresh: bool,
+    /// When the node, being that slow, first said that its timers were late, and its stretch then.
+    first_late: Option<(Time, u32)>,
     silence: Silence,
 }
 
@@ -119,6 +126,7 @@ impl Detector {
         let probe = self.probes.entry(from).or_default();
         probe.silence = Silence::default();
         probe.vitals = vitals.or(probe.vitals);
+        probe.is_fresh |= vitals.is_some();
         self.isolation.on_heard(from);
     }
 
@@ -175,7 +183,8 @@ impl Detector {
         let median_slowdown = self.median_slowdown();
         let mut health = Health { timeouts, own_vitals, vitals, median_slowdown, ..Health::default() };
         let on_time = health.vitals.values().filter(|vitals| vitals.stretch == 1).count();
-        let is_alone_late = own_vitals.stretch >= LATE_STRETCH && 2 * on_time > health.vitals.len();
+        let most_are_on_time = 2 * on_time > health.vitals.len();
+        let is_alone_late = own_vitals.stretch >= LATE_STRETCH && most_are_on_time;
         let mut findings = Findings::default();
         for (&node, probe) in &mut self.probes {
             let step = gap.min(GAP_MAX) / if is_member(node) { health.stretch(node) } else { 1 };
@@ -184,7 +193,12 @@ impl Detector {
             let is_own_streak = node == self.me && !probe.starved_for.is_zero();
             let times_the_median =
                 if node == self.me && is_alone_late { LATE_TIMES_THE_MEDIAN } else { STARVED_TIMES_THE_MEDIAN };
-            if probe.is_starved_after(if is_own_streak { gap.min(GAP_MAX) } else { step }, times_the_median, &health) {
+            let counted = match probe.has_stood_still_again(now) && most_are_on_time {
+                true => STRETCH_FALLS_WITHIN,
+                false if is_own_streak => gap.min(GAP_MAX),
+                false => step,
+            };
+            if probe.is_starved_after(counted, times_the_median, &health) {
                 health.starved.insert(node);
             }
             if node == self.me {
@@ -257,13 +271,25 @@ impl Detector {
 }
 
 impl Probe {
-    /// The slowdown must stay high until every other peer has been heard again, or is overdue. When load rises
+    /// Whether the node, slow all along, is as late as it was a while ago. One pause cannot explain that, so the time
+    /// between needs no discount for lateness.
+    fn has_stood_still_again(&mut self, now: Time) -> bool {
+        self.first_late.take_if(|_| self.starved_for.is_zero());
+        let Some(Vitals { stretch, .. }) = self.vitals.filter(|_| std::mem::take(&mut self.is_fresh)) else {
+            return false;
+        };
+        let earlier = self.first_late.take_if(|(at, _)| now - *at >= STRETCH_FALLS_WITHIN);
+        self.first_late = self.first_late.or(Some((now, stretch))).filter(|_| stretch >= LATE_STRETCH);
+        earlier.is_some_and(|(_, earlier)| stretch >= earlier)
+    }
+
+    /// The slowdown must stay high until every other peer has had time to feel the same, and be heard again. When load rises
     /// everywhere, the median has then caught up with the first nodes to say so.
     fn is_starved_after(&mut self, step: Duration, times_the_median: u32, health: &Health) -> bool {
         let threshold = STARVED_SLOWDOWN_MIN.max(health.median_slowdown().saturating_mul(times_the_median));
         let is_far_slower = self.vitals.is_some_and(|vitals| vitals.slowdown >= threshold);
         self.starved_for = if is_far_slower { self.starved_for + step } else { Duration::ZERO };
-        self.starved_for >= health.timeouts.overdue
+        self.starved_for >= health.timeouts.corroborated_silence
     }
 }
 

@@ -40,6 +40,7 @@ impl StragglerRules<'_> {
     /// The nodes that some rule blames, and whose reducers are worth the cost of moving.
     pub(crate) fn stragglers(&self) -> BTreeMap<NodeId, Reason> {
         let mut stragglers = self.blocking_the_shuffle();
+        stragglers.extend(self.across_broken_links().map(|node| (node, Reason::Unreachable)));
         stragglers.extend(self.slow_at_stages().map(|node| (node, Reason::SlowStage)));
         // With stages, every reducer waits for the slowest, so late partial results single nobody out.
         if !self.spec.runs_stages_at(&self.state.commit) {
@@ -78,6 +79,21 @@ impl StragglerRules<'_> {
             }
         }
         blamed
+    }
+
+    /// One of each two nodes that the coordinator hears, and that find each other dead: the one that has lost more links.
+    fn across_broken_links(&self) -> impl Iterator<Item = NodeId> {
+        let StragglerRules { now, state, peers, .. } = *self;
+        let is_heard_reducer =
+            move |node| !peers.is_overdue(now, node) && state.reduce_tasks.iter().any(|task| task.node == node);
+        let blame = move |node: NodeId, report: &Report| (report.unheard.len(), node != peers.me(), node);
+        let is_to_blame = move |&(node, report): &(NodeId, &Report)| {
+            report.unheard.iter().any(|&other| {
+                let agrees = |it: &Report| it.unheard.contains(&node) && blame(other, it) < blame(node, report);
+                peers.report(other).is_some_and(agrees) && is_heard_reducer(node) && is_heard_reducer(other)
+            })
+        };
+        peers.reports().filter(is_to_blame).map(|(node, _)| node)
     }
 
     /// The node that a stall counts against, unless load explains it. A queue makes a reducer slow, but only lateness

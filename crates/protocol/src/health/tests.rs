@@ -146,9 +146,8 @@ fn times_to_find_a_stuttering_node() -> Vec<Duration> {
     found.into_values().collect()
 }
 
-/// Expected to fail: `journal/bugs/jobs-starved-node-is-found-late.md`. The refresh timer leaves 4 s for a fault.
+/// The refresh timer leaves 4 s for a fault.
 #[test]
-#[should_panic(expected = "found too late")]
 fn a_node_that_runs_for_a_twentieth_of_each_second_is_found_starved_in_the_time_left_for_a_fault() {
     let times = times_to_find_a_stuttering_node();
     assert!(times.iter().all(|&time| time < Duration::from_secs(4)), "found too late: {times:?}");
@@ -161,6 +160,17 @@ fn a_peer_that_paused_once_is_not_found_starved() {
     observer.run(1000, TICK);
     observer.detector.on_heard(node(1), Some(Vitals { slowdown: 15, jobs: 1, stretch: STRETCH_MAX }));
     observer.run(10_000, TICK);
+    assert_eq!(observer.verdicts, []);
+}
+
+#[test]
+fn a_peer_whose_lateness_is_fading_is_not_found_starved_any_sooner() {
+    let (mut observer, mut peaks) = (Observer::new(Timeouts::default()), super::vitals::Peaks::default());
+    observer.run(1000, TICK);
+    for gap in [20 * TICK].into_iter().chain([TICK; 20]) {
+        observer.detector.on_heard(node(1), Some(peaks.on_tick(gap, 15, 1)));
+        observer.run(100, TICK);
+    }
     assert_eq!(observer.verdicts, []);
 }
 

@@ -12,6 +12,9 @@ const SAVINGS_MAX: Duration = Duration::from_millis(100);
 /// has the node to itself.
 const DEBT_MAX: Duration = Duration::from_secs(2);
 
+/// Overdue answers may take this much beyond the refreshes' floor. It is earned back by refreshes that take less.
+const OVERDUE_CREDIT: Duration = Duration::from_secs(2);
+
 /// A kind of work. The order is that of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
@@ -56,6 +59,20 @@ impl Class {
     /// Whether the class runs only what answers wait for, and is no job's own.
     pub fn is_for_answers(self) -> bool {
         matches!(self, Class::Overdue | Class::Refresh)
+    }
+}
+
+/// The seconds by which batch jobs' answers are over the refreshes' floor. This keeps them to it in the long run.
+#[derive(Default)]
+pub(super) struct RefreshDebt(f64);
+
+impl RefreshDebt {
+    pub(super) fn has_credit(&self) -> bool {
+        self.0 < OVERDUE_CREDIT.as_secs_f64()
+    }
+
+    pub(super) fn charge(&mut self, is_refresh: bool, time: Duration) {
+        self.0 = (self.0 + (f64::from(is_refresh) - Class::Refresh.floor()) * time.as_secs_f64()).max(0.0);
     }
 }
 

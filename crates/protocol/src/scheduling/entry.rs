@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::classes::Class;
 use super::tasks::{Allowed, Tasks};
+use crate::health::peers::NARROW_NODES_MAX;
 use crate::{AwaitedMapping, Time};
 
 /// Costs are compared by how often they double this. Jobs of about equal cost then go in order of arrival, which every
@@ -215,7 +216,10 @@ impl<E> JobEntry<E> {
     fn allowed(&self, is_for_answers: bool) -> Allowed {
         let may_start = self.may_start_long_items();
         let is_any_wanted = !is_for_answers || self.demand.awaited != AwaitedMapping::Nothing;
-        Allowed { answer: may_start, stage: may_start && self.demand.has_stage, other: may_start && is_any_wanted }
+        // A wide job's refresh needs few of the parcels that are on their way, and small ones pass the rest.
+        let Demand { width, urgency, has_stage, .. } = self.demand;
+        let shuffle = is_any_wanted || width as usize <= NARROW_NODES_MAX || urgency == Urgency::Overdue;
+        Allowed { answer: may_start, stage: may_start && has_stage, shuffle, other: may_start && is_any_wanted }
     }
 
     /// This bounds the threads and the memory that one job can take during an outage.

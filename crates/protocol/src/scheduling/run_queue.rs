@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use firstlight_model::JobId;
 
-use super::classes::{Class, Floors};
+use super::classes::{Class, Floors, RefreshDebt};
 use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
+use super::pressure::Pressure;
 use super::tasks::Priority;
 
 /// The oldest opening has half of the openings' time once it is this old. By cost alone, the costliest would wait for a
@@ -26,8 +27,8 @@ const USER_BURST: Duration = Duration::from_secs(1);
 /// Only a job that costs less than this may run beside a work item that cannot be interrupted.
 const RELIEF_COST_MAX: Duration = Duration::from_millis(250);
 
-/// The time constant of [`RunQueue::queued_refresh_share`].
-const RECENT: Duration = Duration::from_secs(10);
+/// A swamped node still takes a submit from a user who has fewer jobs there than this.
+const JOBS_ALWAYS_ALLOWED: usize = 2;
 
 /// One thing for a thread to run. `E` is a step of a task.
 #[derive(Debug)]
@@ -56,6 +57,7 @@ pub struct RunQueue<E> {
     /// The virtual time of the job that each class served last.
     turns: [Duration; Class::ALL.len()],
     floors: Floors,
+    refresh_debt: RefreshDebt,
     /// The opening that was last found to be the oldest, and the seconds that such openings are owed.
     oldest_opening: (Option<JobId>, f64),
     users: BTreeMap<String, usize>,
@@ -64,7 +66,7 @@ pub struct RunQueue<E> {
     now: Duration,
     /// The thread time that each class has had.
     served: [Duration; Class::ALL.len()],
-    queued_refresh_share: f64,
+    pressure: Pressure,
 }
 
 impl<E> RunQueue<E> {
@@ -78,12 +80,13 @@ impl<E> RunQueue<E> {
             waiting: Default::default(),
             turns: Default::default(),
             floors: Floors::default(),
+            refresh_debt: RefreshDebt::default(),
             oldest_opening: (None, 0.0),
             users: BTreeMap::new(),
             paid_at: Vec::new(),
             now: Duration::ZERO,
             served: Default::default(),
-            queued_refresh_share: 0.0,
+            pressure: Pressure::default(),
         }
     }
 
@@ -200,17 +203,19 @@ impl<E> RunQueue<E> {
         self.floors.charge(class, time);
         let charged = self.update(job, |entry| {
             entry.charge(class, time);
-            (entry.user, entry.demand.is_queued)
+            (entry.user, entry.demand)
         });
-        let Some((user, is_queued)) = charged else { return };
+        let Some((user, Demand { is_queued, class: own_class, .. })) = charged else { return };
+        // Time that nobody else wanted is free.
+        let displaces = [Class::Opening, Class::Finishing].iter().any(|&it| !self.waiting[it as usize].is_empty());
+        self.refresh_debt.charge(class.is_for_answers() && own_class != Class::Continuous && displaces, time);
         if class == Class::Opening {
             self.paid_at[user] = (self.paid_at[user].max(self.now - time) + 2 * time).min(self.now + 4 * USER_BURST);
             let (oldest, owed_s) = &mut self.oldest_opening;
             *owed_s += time.as_secs_f64() * (0.5 - f64::from(*oldest == Some(job)));
             *owed_s = owed_s.clamp(-OLD_OPENING_BALANCE_MAX_S, OLD_OPENING_BALANCE_MAX_S);
         }
-        let (sample, weight) = (f64::from(is_queued && class.is_for_answers()), time.div_duration_f64(RECENT));
-        self.queued_refresh_share += (sample - self.queued_refresh_share) * weight.min(1.0);
+        self.pressure.charge(time, self.jobs.len(), class == Class::Opening, is_queued && class.is_for_answers());
     }
 
     /// One of a job's work items has ended.
@@ -225,7 +230,14 @@ impl<E> RunQueue<E> {
 
     /// The share of the node's recent work that went to refreshing queued jobs.
     pub fn queued_refresh_share(&self) -> f64 {
-        self.queued_refresh_share
+        self.pressure.queued_refresh_share
+    }
+
+    /// Whether new jobs keep arriving faster than the node can finish them, and `user` has some here already.
+    pub fn is_swamped_by(&self, user: &str) -> bool {
+        let Some(&user) = self.users.get(user).filter(|_| self.pressure.is_swamped()) else { return false };
+        let own = self.jobs.values().filter(|entry| entry.user == user && entry.demand.class != Class::Continuous);
+        own.count() >= JOBS_ALWAYS_ALLOWED
     }
 
     /// How many of the registered jobs nobody is watching.
@@ -242,12 +254,15 @@ impl<E> RunQueue<E> {
         self.paid_at[user] > self.now + 2 * USER_BURST
     }
 
+    /// The jobs that may run in `class`, in order.
     fn jobs_in(&self, class: Class) -> impl Iterator<Item = (JobId, &JobEntry<E>)> {
-        self.waiting[class as usize].iter().map(|&(_, job, _)| (job, &self.jobs[&job]))
+        let is_open_to_all = class != Class::Overdue || self.refresh_debt.has_credit();
+        let jobs = self.waiting[class as usize].iter().map(|&(_, job, _)| (job, &self.jobs[&job]));
+        jobs.filter(move |(_, entry)| is_open_to_all || entry.demand.class == Class::Continuous)
     }
 
     fn next_class(&self) -> Option<Class> {
-        self.floors.choose(|class| !self.waiting[class as usize].is_empty())
+        self.floors.choose(|class| self.jobs_in(class).next().is_some())
     }
 
     /// The oldest opening, if it is owed time and no cheap job waits for its first estimate.
@@ -261,15 +276,13 @@ impl<E> RunQueue<E> {
     }
 
     fn next_of(&mut self, class: Class) -> Option<WorkItem<E>> {
-        if class == Class::Opening
-            && let Some(job) = self.owed_old_opening()
-        {
+        let first = self.jobs_in(class).next()?.0;
+        if let Some(job) = if class == Class::Opening { self.owed_old_opening() } else { Some(first) } {
             return self.dispatch(job, class);
         }
         let waiting = &self.waiting[class as usize];
-        let is_within_share = |user: usize| class != Class::Opening || !self.is_overdrawn(user);
         let least_overdrawn = || waiting.iter().min_by_key(|&&(.., user)| self.paid_at[user]);
-        let &(_, job, _) = waiting.iter().find(|&&(.., user)| is_within_share(user)).or_else(least_overdrawn)?;
+        let &(_, job, _) = waiting.iter().find(|&&(.., user)| !self.is_overdrawn(user)).or_else(least_overdrawn)?;
         self.dispatch(job, class)
     }
 

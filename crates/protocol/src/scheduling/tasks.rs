@@ -50,12 +50,13 @@ pub(super) struct Tasks<E> {
     shuffle_owed_s: f64,
 }
 
-/// What may be taken besides brief tasks and the shuffle.
+/// What may be taken besides brief tasks.
 #[derive(Clone, Copy)]
 pub(super) struct Allowed {
     pub(super) answer: bool,
     /// Whether a stage waits, to be run in place of a chunk.
     pub(super) stage: bool,
+    pub(super) shuffle: bool,
     pub(super) other: bool,
 }
 
@@ -80,13 +81,14 @@ impl<E> Tasks<E> {
 
     pub(super) fn has_any(&self, allowed: Allowed) -> bool {
         let has_long = allowed.answer && !self.answer.is_empty() || allowed.other && !self.other.is_empty();
-        self.has_brief() || !self.shuffle.is_empty() || has_long
+        self.has_brief() || allowed.shuffle && !self.shuffle.is_empty() || has_long
     }
 
     /// The next task, or `None` for a stage or a chunk. Tasks go before chunks, since they turn what has been mapped into an answer.
     pub(super) fn take(&mut self, allowed: Allowed) -> Option<E> {
         let is_answering = allowed.stage || allowed.answer && !self.answer.is_empty();
-        self.is_shuffling = !self.has_brief() && !self.shuffle.is_empty() && (!is_answering || self.shuffle_owed_s > 0.0);
+        let can_shuffle = allowed.shuffle && !self.has_brief() && !self.shuffle.is_empty();
+        self.is_shuffling = can_shuffle && (!is_answering || self.shuffle_owed_s > 0.0);
         if self.is_shuffling {
             return self.shuffle.pop_front();
         }

@@ -114,6 +114,26 @@ fn refreshes_take_15_percent_however_many_they_are_and_one_that_is_overdue_has_3
 }
 
 #[test]
+fn overdue_refreshes_keep_to_15_percent_once_their_credit_is_spent() {
+    let overdue = ("bob", Demand { urgency: Urgency::Overdue, ..refreshing() });
+    let mut queue = busy_with(&[[("ann", mapping(Finishing))].as_slice(), &[overdue; 500]].concat());
+    assert_eq!(shares(&mut queue, 5000), [50, 50]);
+    shares::<2>(&mut queue, 5000);
+    assert_eq!(shares(&mut queue, 60_000), [85, 15]);
+}
+
+#[test]
+fn only_a_standing_crowd_of_openings_swamps_a_node_and_never_for_a_user_with_one_job() {
+    for (class, swamps) in [(Opening, true), (Finishing, false)] {
+        let mut queue = busy_with(&[[("ann", mapping(class))].as_slice(), &[("bob", mapping(class)); 79]].concat());
+        shares::<2>(&mut queue, 4000);
+        assert!(!queue.is_swamped_by("bob"), "a rush is not refused");
+        shares::<2>(&mut queue, 4000);
+        assert_eq!(["ann", "bob", "cy"].map(|user| queue.is_swamped_by(user)), [false, swamps, false]);
+    }
+}
+
+#[test]
 fn the_refresh_that_clients_have_waited_for_longest_goes_first() {
     let since = |seconds| ("ann", Demand { waiting_since: Duration::from_secs(seconds), ..refreshing() });
     assert_eq!(shares(&mut busy_with(&[since(5), since(2), since(4)]), 1000), [0, 100, 0]);
@@ -164,6 +184,29 @@ fn a_heavy_jobs_small_tasks_wait_behind_an_opening_except_on_the_shuffle_thread(
     assert_eq!([queue.next_item(), queue.next_item()].map(next_task), [Some("bob's merge"), Some("a chunk")]);
     assert_eq!([queue.next_task(), queue.next_task()].map(next_task), [Some("ann's slice"), None]);
     assert!(queue.is_outranked(JobId(0), Finishing) && !queue.is_outranked(JobId(1), Opening));
+}
+
+#[test]
+fn a_jobs_own_shuffle_leaves_three_quarters_of_its_time_to_its_answer() {
+    let shuffle_steps = |has_stage| {
+        let mut queue = busy_with(&[("ann", Demand { has_stage, ..mapping(Finishing) })]);
+        (0..100).for_each(|_| queue.push(Priority::Shuffle(JobId(0)), "a page"));
+        let is_shuffle = |_: &u32| {
+            let task = next_task(queue.next_item());
+            queue.charge(JobId(0), Finishing, CHUNK);
+            task == Some("a page")
+        };
+        (0..100).filter(is_shuffle).count()
+    };
+    assert_eq!([false, true].map(shuffle_steps), [100, 25]);
+}
+
+#[test]
+fn a_queued_job_with_a_long_merge_takes_turns_with_the_finishing_jobs() {
+    let merging = Demand { has_stage: true, chunk: Some(Background), class: Background, ..refreshing() };
+    let mut queue = busy_with(&[("ann", mapping(Finishing)), ("bob", merging)]);
+    shares::<2>(&mut queue, 60_000);
+    assert_eq!(shares(&mut queue, 5000), [50, 50]);
 }
 
 #[test]

@@ -14,7 +14,6 @@ use std::time::Duration;
 use firstlight_model::{JobId, NodeId, mix};
 use serde::{Deserialize, Serialize};
 
-use super::classes::Class;
 use super::places::{Ticket, places};
 use crate::{Health, Time};
 
@@ -25,8 +24,10 @@ const LIFETIME: Duration = Duration::from_secs(4);
 /// A node that coordinates fewer queued jobs than this refuses no submit, however costly their refreshes are.
 const QUEUED_BEFORE_REFUSING: usize = 8;
 
-/// A job with `until_error` seldom joins the queue, so it is refused only once refreshes take this share of the node.
-const REFRESH_SHARE_REFUSING_ALL: f64 = 0.25;
+/// Submits are refused once queued jobs' refreshes take this share of the node, which is near all that they can have.
+const REFRESH_SHARE_REFUSING: f64 = 0.12;
+/// A job with `until_error` seldom joins the queue, so it is let in up to this.
+const REFRESH_SHARE_REFUSING_ALL: f64 = 0.14;
 
 /// A message between two nodes' waitlists. It may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,7 +127,7 @@ impl Waitlist {
         let queued = self.own.values().filter(|it| it.place.is_some_and(|place| place > 0));
         let owners = Vec::from_iter(queued.map(|it| it.ticket.user.as_str()));
         let (own, users) = (owners.iter().filter(|&&owner| owner == user).count(), BTreeSet::from_iter(&owners).len());
-        let share_max = if stops_early { REFRESH_SHARE_REFUSING_ALL } else { Class::Refresh.floor() };
+        let share_max = if stops_early { REFRESH_SHARE_REFUSING_ALL } else { REFRESH_SHARE_REFUSING };
         refresh_share > share_max && owners.len() >= QUEUED_BEFORE_REFUSING && own * users >= owners.len()
     }
 
@@ -249,8 +250,8 @@ mod tests {
         }
         nodes.run(14, true);
         let refuses = |user, stops_early, share| nodes.waitlists[&node(0)].refuses(user, stops_early, share);
-        assert!(refuses("ann", false, 0.2) && refuses("ann", true, 0.3));
-        assert!(!refuses("ann", false, 0.1) && !refuses("ann", true, 0.2));
+        assert!(refuses("ann", false, 0.13) && refuses("ann", true, 0.15));
+        assert!(!refuses("ann", false, 0.1) && !refuses("ann", true, 0.13));
         assert!(!refuses("bob", false, 0.3) && !refuses("cy", false, 0.3));
         assert!(!nodes.waitlists[&node(7)].refuses("ann", false, 1.0));
     }

@@ -1,8 +1,11 @@
-//! What a worker asks of its node's [`RunQueue`](crate::RunQueue).
+//! What a worker asks of its node's [`RunQueue`](crate::RunQueue) and [`Detector`](crate::Detector).
 
 use std::time::Duration;
 
+use firstlight_model::NodeId;
+
 use super::{AwaitedMapping, MapPriority, Worker};
+use crate::health::peers::NARROW_NODES_MAX;
 use crate::spec::{PLANNED_GAP, STARVED_AFTER};
 use crate::{Assignment, Class, Demand, Phase, Time, Urgency};
 
@@ -62,6 +65,15 @@ impl<D: Clone> Worker<D> {
             is_queued: assignment.phase == Phase::Queued,
             is_unwatched: assignment.is_unwatched,
         }
+    }
+
+    /// The nodes that the detector must watch. Stages need every link between two reducers, so one that is down should be
+    /// known before the next cut. Among many reducers that would take too many pings, and only failed pulls show it.
+    pub fn watched(&self) -> impl Iterator<Item = NodeId> {
+        let Assignment { reduce_tasks, commit, width, .. } = &self.assignment;
+        let are_few = reduce_tasks.len().min(*width as usize) <= NARROW_NODES_MAX;
+        let is_watching = are_few && commit.as_ref().is_some_and(|commit| self.spec.runs_stages_at(commit));
+        reduce_tasks.iter().take_while(move |_| is_watching).map(|task| task.node).filter(|&node| node != self.me)
     }
 
     /// A job that has a floor of its own leaves the refreshes' share to the others, until it is starved.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
-use super::rounds::SendPolicy;
+use super::rounds::{SendPolicy, is_for_the_reserve};
 use super::{AwaitedMapping, BlockedOn, ChunkOutcome, ChunkWork, MapPriority, Piece, WorkerAction};
 use crate::message::placement;
 use crate::{
@@ -86,7 +86,8 @@ impl<D: Clone> Mapper<D> {
             self.cursors.insert(map_task.id, cursor);
         }
         // A map task that is gone was finished or withdrawn. Either way, its delivered parcels match their labels.
-        let delivered = former.values().flat_map(|cursor| &cursor.parcels).filter(|parcel| !parcel.is_in_flight());
+        let delivered =
+            former.values().flat_map(|it| it.retainable(&self.spec)).filter(|parcel| !parcel.is_in_flight());
         self.retained.extend(delivered.filter_map(Parcel::piece));
     }
 
@@ -231,6 +232,7 @@ impl<D: Clone> Mapper<D> {
         let parcel = cursor.parcels.back_mut()?;
         parcel.start(chunk.id);
         let chunk_work = ChunkWork { chunk, parcel: parcel.id, into: parcel.data.clone(), rerun };
+        cursor.close_wanted |= is_for_the_reserve(&self.spec, assignment, parcel.id);
         cursor.close_wanted |= parcel.open_chunks().zip(parcel.repeats).is_some_and(|(chunks, repeats)| {
             policy.is_full(chunks, repeats, self.spec.scan.len().div_ceil(self.spec.scan.own_maps()))
         });
@@ -283,7 +285,7 @@ impl<D: Clone> Mapper<D> {
 
     pub(super) fn retained(&self, wanted: &Label) -> Vec<Piece<D>> {
         // The asker may know of a commit before this node does, so parcels that look uncommitted count too.
-        let uncommitted = self.cursors.values().flat_map(|cursor| &cursor.parcels).filter_map(Parcel::piece);
+        let uncommitted = self.cursors.values().flat_map(|it| it.retainable(&self.spec)).filter_map(Parcel::piece);
         let mut wanted = wanted.clone();
         // Rule 1: the pieces are sent as one, so each takes its chunks out of what the next may have.
         let fits = |piece: &Piece<D>| {
@@ -393,6 +395,12 @@ impl<D: Clone> MapCursor<D> {
             is_urged: false,
             speculated: false,
         }
+    }
+
+    /// What a program has mapped again may differ from what was committed, so no rebuild is to fetch it.
+    fn retainable(&self, spec: &JobSpec) -> impl Iterator<Item = &Parcel<D>> + use<'_, D> {
+        let may_differ = spec.is_program && self.recompute.is_some();
+        self.parcels.iter().filter(move |_| !may_differ)
     }
 
     fn open_chunks(&self) -> Option<u32> {

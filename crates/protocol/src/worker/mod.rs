@@ -9,10 +9,11 @@ mod mapper;
 mod parcel;
 mod reducer;
 mod rounds;
+mod search;
 mod stage_input;
 mod stages;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,8 +29,8 @@ pub use self::stages::{Gathered, StageResult};
 use crate::health::map_rate::MapClock;
 use crate::spec::REPORT_PERIOD;
 use crate::{
-    Assignment, ChunkTotals, Commit, Costs, Digest, Health, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report,
-    Slice, StageRun, Task, TaskFailure, Time,
+    Assignment, ChunkTotals, Commit, Costs, Digest, Health, JobSpec, Liveness, MapTaskId, ParcelId, Pull, ReduceTask,
+    Report, Slice, StageRun, Task, TaskFailure, Time,
 };
 
 const NOT_DETERMINISTIC: &str = "the program is not deterministic: input that was mapped again, after a failure or a \
@@ -514,6 +515,7 @@ impl<D: Clone> Worker<D> {
 
     fn report(&self, now: Time, map_time: Duration) -> Report {
         let (reduce_tasks, timeouts) = (&self.assignment.reduce_tasks, self.health.timeouts());
+        let is_dead = |&node: &NodeId| matches!(self.health.liveness(node), Liveness::Dead(_));
         Report {
             number: self.last_report.number,
             revision: self.assignment.revision,
@@ -522,6 +524,7 @@ impl<D: Clone> Worker<D> {
             stage_runs: self.stages.stage_runs(now),
             stuck_on: [self.mapper.stuck_on(now, timeouts), self.stages.stuck_on(now, reduce_tasks, timeouts)].concat(),
             unreached: self.mapper.unreached(),
+            unheard: BTreeSet::from_iter(self.watched().filter(is_dead)).into_iter().collect(),
             task_failures: self.task_failures.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
             chunk_time: self.mapper.chunk_time() / self.threads,

@@ -20,9 +20,9 @@ use bytes::Bytes;
 use firstlight_model::{Label, Span};
 
 use super::checkpoints::CheckpointSchedule;
+use super::search::Search;
 use super::{FetchSource, Piece, WorkerAction};
 use crate::health::peers::NARROW_NODES_MAX;
-use crate::spec::REPORT_PERIOD;
 use crate::{Assignment, Base, Commit, Digest, Health, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -47,6 +47,10 @@ pub(super) struct Reducer<D> {
     missing: Label,
     phase: Phase,
     checkpoints: CheckpointSchedule<D>,
+    /// What a program's state was when its rebuild stopped waiting for a holder. If the chunks that are mapped again then
+    /// differ, the rebuild goes back to this, and `is_patient`.
+    fallback: Option<Piece<usize>>,
+    is_patient: bool,
     /// The size of the state, when it was last evaluated.
     pub(super) bytes: u64,
 }
@@ -70,15 +74,6 @@ enum Phase {
     },
 }
 
-struct Search {
-    since: Time,
-    /// Whether the search has gone past the checkpoint, to the holders of shuffle data.
-    among_shuffle_holders: bool,
-    awaited: BTreeSet<FetchSource>,
-    /// How long each reply took.
-    replies: Vec<Duration>,
-}
-
 impl<D: Clone> Reducer<D> {
     pub(super) fn new(reduce_task: ReduceTask) -> Self {
         Reducer {
@@ -94,6 +89,8 @@ impl<D: Clone> Reducer<D> {
             missing: Label::default(),
             phase: Phase::Behind,
             checkpoints: CheckpointSchedule::new(),
+            fallback: None,
+            is_patient: false,
             bytes: 0,
         }
     }
@@ -192,6 +189,7 @@ impl<D: Clone> Reducer<D> {
             }
         }
         self.fold_what_fits(commit);
+        self.fall_back_if_mismatched(commit);
         // A checkpoint may already include the base, so the base is added only after looking for one.
         if let Some(window_close) = commit.window_close.as_ref().filter(|_| !self.awaits_checkpoint()) {
             self.reach_base(&window_close.base, commit);
@@ -207,6 +205,8 @@ impl<D: Clone> Reducer<D> {
         }
 
         let is_most_missing = matches!(self.phase, Phase::Searching(_)) && self.missing.len() > self.label.len();
+        // A continuous job's base rewrites its state, so it has no fallback.
+        let is_patient = self.is_patient || spec.blocking || spec.is_program && spec.continuous.is_some();
         match &mut self.phase {
             Phase::Evaluated { bytes, send_at } => {
                 if send_at.take_if(|at| *at <= now).is_some() {
@@ -235,18 +235,33 @@ impl<D: Clone> Reducer<D> {
             }
             // Chunks are missing. Try the checkpoint, then retained parcels, and last ask for a recompute.
             Phase::Behind if self.label.is_empty() => self.search(now, false, [FetchSource::Checkpoint], actions),
-            Phase::Searching(search) if !search.is_over(now, spec, assignment, health, is_most_missing) => false,
+            Phase::Searching(search) if !search.is_over(now, is_patient, assignment, health, is_most_missing) => false,
             Phase::Behind | Phase::Searching(Search { among_shuffle_holders: false, .. }) => self.search(
                 now,
                 true,
                 assignment.shuffle_holders.iter().map(|&node| FetchSource::Retained(node)),
                 actions,
             ),
-            Phase::Searching(_) => {
+            Phase::Searching(search) => {
+                if spec.is_program && !is_patient && !search.awaited.is_empty() {
+                    self.fallback =
+                        Some(Piece { label: self.label.clone(), digest: self.digest, data: self.folded.len() });
+                }
                 self.phase = Phase::Lacking;
                 true
             }
             Phase::Lacking | Phase::Mismatched | Phase::Evaluating => false,
+        }
+    }
+
+    fn fall_back_if_mismatched(&mut self, commit: &Commit) {
+        let Some(fallback) = self.fallback.take_if(|_| self.missing.is_empty()) else { return };
+        if self.digest != commit.totals.digest {
+            (self.label, self.digest) = (fallback.label, fallback.digest);
+            self.folded.truncate(fallback.data);
+            self.missing = commit.cut.label().minus(&self.label);
+            self.checkpoints.start_over();
+            (self.phase, self.is_patient) = (Phase::Behind, true);
         }
     }
 
@@ -286,7 +301,12 @@ impl<D: Clone> Reducer<D> {
         // The parcels that the cut names go first: part of an abandoned attempt could otherwise get in their way.
         let mut tentative = std::mem::take(&mut self.tentative);
         let named = commit.parcels.iter().filter_map(|parcel| tentative.get(parcel));
-        self.fold(found.iter().chain(named).chain(tentative.values()), commit.window_close.is_some());
+        // What is mapped again has already differed once, so it must not take the place of what a holder may yet send.
+        let takes_any = !(self.is_patient && matches!(self.phase, Phase::Searching(_)));
+        self.fold(
+            found.iter().chain(named).chain(tentative.values().filter(|_| takes_any)),
+            commit.window_close.is_some(),
+        );
         // A slice that overlaps the state can never be folded.
         tentative.retain(|_, piece| self.label.intersection(&piece.label).is_empty());
         self.tentative = tentative;
@@ -342,38 +362,4 @@ impl<D: Clone> Reducer<D> {
 fn overlaps(disjoint: &BTreeSet<Span>, span: &Span) -> bool {
     let last = disjoint.range(..Span { map: span.map, start: span.end, end: 0 }).next_back();
     last.is_some_and(|last| last.map == span.map && last.end > span.start)
-}
-
-impl Search {
-    /// Whether to stop waiting, and have what is still missing mapped again.
-    ///
-    /// A holder that is merely late is waited for, like any other slow node: to map its chunks again would add load
-    /// just when the cluster is short of time. But if most of the cut is still missing when three quarters of the
-    /// holders have replied, the rest cannot avert a long recomputation, and it had better start.
-    ///
-    /// A starved holder has no allowance, and holds a refresh up only briefly. What it sends later is still folded. A
-    /// blocking job has no refresh to be late for, and no checkpoint to keep a recomputation short. A program's job
-    /// waits too, since mapping again fails it if the program is not deterministic.
-    fn is_over(
-        &self,
-        now: Time,
-        spec: &JobSpec,
-        assignment: &Assignment,
-        health: &Health,
-        is_most_missing: bool,
-    ) -> bool {
-        let waits_for_starved = spec.blocking || spec.is_program || now - self.since <= health.timeouts().starvation;
-        let is_worth_waiting_for = |source: &FetchSource| match source {
-            FetchSource::Checkpoint => true,
-            FetchSource::Retained(node) if !waits_for_starved && assignment.starved_holders.contains(node) => false,
-            FetchSource::Retained(node) => assignment.shuffle_holders.contains(node),
-        };
-        // The holders' load is not known here, so it is taken to be like this node's.
-        let waited = (now - self.since) / health.own_allowance();
-        let median = self.replies.get((self.replies.len() + self.awaited.len()) / 2);
-        let is_futile = is_most_missing && self.replies.len() >= 3 * self.awaited.len();
-        !self.awaited.iter().any(is_worth_waiting_for)
-            || median.is_some_and(|&median| waited > health.timeouts().for_straggler(median, 0))
-            || is_futile && self.replies.last().is_some_and(|&slowest| waited > REPORT_PERIOD.max(slowest * 5))
-    }
 }

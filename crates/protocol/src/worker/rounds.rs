@@ -6,7 +6,9 @@
 
 use firstlight_model::Scan;
 
-use crate::JobSpec;
+use crate::health::peers::NARROW_NODES_MAX;
+use crate::spec::RESERVE_PARCELS;
+use crate::{Assignment, JobSpec, ParcelId};
 
 /// The first round of a large scan. Fewer blocks than this seldom give an honest interval.
 const FIRST_ROUND_CHUNKS: u32 = 16;
@@ -63,6 +65,13 @@ impl SendPolicy {
         let part_of_a_map = (chunks as f32 / chunks_in_a_map as f32).min(1.0);
         self == SendPolicy::WhenFull && chunks >= FULL_PARCEL_CHUNKS && repeats <= COMBINING_FORGONE * part_of_a_map
     }
+}
+
+/// Whether `parcel` ends with its first chunk, to be one of the job's [`RESERVE_PARCELS`].
+pub(super) fn is_for_the_reserve(spec: &JobSpec, assignment: &Assignment, parcel: ParcelId) -> bool {
+    let is_wide = assignment.width as usize > NARROW_NODES_MAX && assignment.horizon.is_none();
+    let is_chosen = parcel.index == 0 && parcel.map_task.is_multiple_of((assignment.width / RESERVE_PARCELS).into());
+    is_wide && is_chosen && spec.keeps_a_reserve(assignment.phase)
 }
 
 /// The round that a rank is in, from zero. The first two are equal, and from then on the scan grows by √2 with each.

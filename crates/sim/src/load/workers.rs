@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::{JobId, NodeId};
 use firstlight_protocol::{
-    Assignment, ChunkOutcome, ChunkTotals, Delivery, Priority, ReduceTask, Slice, Time, Worker, WorkerAction,
+    Assignment, ChunkOutcome, ChunkTotals, Delivery, Priority, ReduceTask, SMALL_PARCEL_CHUNKS, Slice, Time, Worker,
+    WorkerAction,
 };
 
 use super::cluster::Cluster;
@@ -41,7 +42,9 @@ impl Cluster {
         let Some(job) = self.jobs.get(&id) else { return };
         let (question, user, reducers) = (job.question, job.user.to_string(), job.spec.reducers);
         let worker = Worker::new(node, 1, job.spec.clone(), assignment);
-        self.machine(node).jobs.insert(id, JobOnNode { worker, question, reducers, is_loaded: false, merged_chunks: BTreeMap::new() });
+        self.machine(node)
+            .jobs
+            .insert(id, JobOnNode { worker, question, reducers, is_loaded: false, merged_chunks: BTreeMap::new() });
         self.machine(node).thread.queue.register(id, &user);
         self.tell_worker(node, id, |_, _| ());
         self.compute(node, Priority::Answer(id), LOAD_TIME, move |cluster| {
@@ -142,7 +145,11 @@ impl Cluster {
 }
 
 fn shuffle_priority(job: JobId, question: Question, slice: &Slice) -> Priority {
-    if question == Question::Heavy && slice.label.len() > 1 { Priority::Shuffle(job) } else { Priority::QuickOf(job) }
+    if question == Question::Heavy && slice.label.len() > SMALL_PARCEL_CHUNKS {
+        Priority::Shuffle(job)
+    } else {
+        Priority::QuickOf(job)
+    }
 }
 
 fn priority_of(job: JobId, merge_time: Duration) -> Priority {

@@ -74,9 +74,7 @@ fn two_reduce_tasks_that_cannot_reach_each_other_are_worked_around() {
     assert!(outcomes.iter().all(|outcome| (1..=2).contains(&moves(outcome))));
 }
 
-/// Expected to fail: `journal/bugs/jobs-one-link-down-delays-a-refresh.md`.
 #[test]
-#[should_panic(expected = "a refresh is late")]
 fn one_link_that_is_down_does_not_hold_up_a_refresh_for_ten_seconds() {
     let [dead, cut] = [Harm::Crash, Harm::CutFrom(5)].map(|harm| {
         let faults = vec![for_good(30, Victim::Seats(3..4), harm)];

@@ -81,9 +81,7 @@ fn a_rebuild_on_a_busy_node_does_not_wait_long_for_the_starved_node_that_it_left
     assert_moved_in_time("a starved holder", &rebuild_on_a_busy_node(|calm| calm), 1);
 }
 
-/// Expected to fail: `journal/bugs/jobs-program-waits-for-a-starved-node.md`.
 #[test]
-#[should_panic(expected = "a refresh is late")]
 fn a_programs_rebuild_does_not_wait_long_for_a_starved_node() {
     let outcomes = rebuild_on_a_busy_node(|calm| Scenario { is_program: true, ..calm });
     let gap = longest(&outcomes, Outcome::longest_refresh_gap);

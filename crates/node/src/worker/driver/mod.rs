@@ -36,6 +36,7 @@ use super::shuffle::{ShuffleClient, ShuffleSender};
 use super::stage_runner::StageRunner;
 use super::table::WorkerTable;
 use super::transfer::PageTransfer;
+use crate::cluster::health::Watch;
 use crate::cluster::records::Halt;
 use crate::jobs::job::Job;
 use crate::scheduler::failure_of_panic;
@@ -65,6 +66,7 @@ pub(crate) struct WorkerDriver {
     client: ShuffleClient,
     checkpointer: Checkpointer,
     stage_runner: StageRunner,
+    watch: Watch,
     /// Wakes the pulls that are waiting for a stage's output.
     stage_ended: Notify,
     /// A permit for each pull of very many sources that may be served at once.
@@ -125,6 +127,7 @@ impl WorkerDriver {
             client,
             checkpointer: Checkpointer::new(scope.clone(), transfer, store, services.metrics.clone(), services.clock),
             stage_runner: StageRunner::new(threads),
+            watch: services.health.watch(),
             scope,
             stage_ended: Notify::new(),
             wide_pulls: Arc::new(Semaphore::new(threads)),
@@ -235,7 +238,10 @@ impl WorkerDriver {
     pub(super) fn tick(self: &Arc<Self>, health: &Arc<Health>) -> bool {
         self.obey_halts();
         let busy_threads = self.scope.pool().busy_threads() as u32;
-        self.step(|worker, now| worker.on_tick(now, health.clone(), busy_threads));
+        self.step(|worker, now| {
+            worker.on_tick(now, health.clone(), busy_threads);
+            self.watch.set_nodes(worker.watched());
+        });
 
         let (mut state, now) = (self.state.lock(), self.services.clock.now());
         let revision = state.worker.as_ref().map_or(0, |worker| worker.assignment().revision);

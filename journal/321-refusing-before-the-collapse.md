@@ -1,0 +1,27 @@
+# 321. Refusing before the collapse
+
+## The problem
+
+[The policy](220-how-long-clients-have-waited.md) had been measured for only 24 s of overload. Over 120 s, `a54b7bf1` collapsed. Four nodes had four cores and 60 million rows.
+Each column is one run, on a machine whose load average reached 500, so the real overload was probably well over the stated one.
+
+| Times the capacity | 2 | 4 |
+| --- | --- | --- |
+| Exact jobs finished in each minute, % of the calm rate | 115; 10 | 16; 2 |
+| Those who stop: median wait, s | 20 | never |
+| Offered; refused | 2,684; 488 | 4,907; 1,979 |
+| Jobs with a refresh over 10 s | 763 | 1,000 |
+| % of the time: openings; refreshes, with the overdue | 57; 23 | 47; 37 |
+
+Only queued jobs' refreshes led to a 429, and only above 15%, which they can pass only by being overdue. Nothing pushed back on openings, which after 20 s all joined the queue.
+And overdue answers had 35% on top of the refreshes' 15%, for as long as any was overdue.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Refuse by the work that is queued | On 30 TB one exact job is minutes of work, and a new question must not wait for it. Not built. |
+| Refuse by the backlog of openings | A rush of 80 is such a backlog. Not built. |
+| **Refuse while a crowd of jobs has stood for 5 s, and openings take over 40%** | Chosen. It spares users with fewer than two jobs, so the queue settles near two for each user. |
+| No floor for overdue answers | A rush and a recovery need it for a few seconds. Not built. |
+| **That floor is a loan of 2 s**, repaid by refreshes that take under 15% | Chosen. Continuous queries keep theirs. The refusal for refreshes moves to 12%, below the cap. |
