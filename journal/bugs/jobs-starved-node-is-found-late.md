@@ -25,5 +25,6 @@ That time then counts in full, for itself and for its peers, provided that most 
 
 **Cost.** A node that pauses for a second, twice in a row, may lose its reducers.
 
-Any other slowdown must now last 0.9 s, not 0.7. In one run of `nothing_moves_while_every_node_is_slow`, a coordinator whose peers had finished mapping
-found itself starved before their next pings had been answered.
+Otherwise a node's own slowdown must now last 0.9 s, not 0.7. In one run of `nothing_moves_while_every_node_is_slow`, a coordinator whose peers had finished mapping
+found itself starved before their next pings had been answered. The same wait for peers' slowdowns brought back
+[a heavy reducer's 18 s](../220-how-long-clients-have-waited.md), which so depends on a few tenths of a second.

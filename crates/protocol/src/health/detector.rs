@@ -198,7 +198,7 @@ impl Detector {
                 false if is_own_streak => gap.min(GAP_MAX),
                 false => step,
             };
-            if probe.is_starved_after(counted, times_the_median, &health) {
+            if probe.is_starved_after(counted, times_the_median, node == self.me, &health) {
                 health.starved.insert(node);
             }
             if node == self.me {
@@ -283,13 +283,14 @@ impl Probe {
         earlier.is_some_and(|(_, earlier)| stretch >= earlier)
     }
 
-    /// The slowdown must stay high until every other peer has had time to feel the same, and be heard again. When load rises
-    /// everywhere, the median has then caught up with the first nodes to say so.
-    fn is_starved_after(&mut self, step: Duration, times_the_median: u32, health: &Health) -> bool {
+    /// The slowdown must stay high until every other peer has been heard again, or is overdue. When load rises
+    /// everywhere, the median has then caught up with the first nodes to say so. A node knows its own slowdown at once,
+    /// so it waits a little longer.
+    fn is_starved_after(&mut self, step: Duration, times_the_median: u32, is_me: bool, health: &Health) -> bool {
         let threshold = STARVED_SLOWDOWN_MIN.max(health.median_slowdown().saturating_mul(times_the_median));
         let is_far_slower = self.vitals.is_some_and(|vitals| vitals.slowdown >= threshold);
         self.starved_for = if is_far_slower { self.starved_for + step } else { Duration::ZERO };
-        self.starved_for >= health.timeouts.corroborated_silence
+        self.starved_for >= if is_me { health.timeouts.corroborated_silence } else { health.timeouts.overdue }
     }
 }
 
