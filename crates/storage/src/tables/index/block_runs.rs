@@ -24,6 +24,16 @@ impl FileBlocks {
         self.0.iter().map(|run| run.count as usize).sum()
     }
 
+    /// Adds the file's next block.
+    pub fn push(&mut self, Range { start, end }: Range<u64>) {
+        match self.0.last_mut() {
+            Some(last) if last.weight == end - start && last.start + u64::from(last.count) * last.weight == start => {
+                last.count += 1;
+            }
+            _ => self.0.push(Run { start, weight: end - start, count: 1 }),
+        }
+    }
+
     /// Each block's range: rows for Parquet, bytes for text.
     pub fn iter(&self) -> impl Iterator<Item = Range<u64>> + '_ {
         self.0.iter().flat_map(|&Run { start, weight, count }| {
@@ -34,18 +44,9 @@ impl FileBlocks {
 
 impl FromIterator<Range<u64>> for FileBlocks {
     fn from_iter<Blocks: IntoIterator<Item = Range<u64>>>(blocks: Blocks) -> FileBlocks {
-        let mut runs = Vec::<Run>::new();
-        for Range { start, end } in blocks {
-            match runs.last_mut() {
-                Some(last)
-                    if last.weight == end - start && last.start + u64::from(last.count) * last.weight == start =>
-                {
-                    last.count += 1;
-                }
-                _ => runs.push(Run { start, weight: end - start, count: 1 }),
-            }
-        }
-        FileBlocks(runs)
+        let mut file = FileBlocks::default();
+        blocks.into_iter().for_each(|block| file.push(block));
+        file
     }
 }
 

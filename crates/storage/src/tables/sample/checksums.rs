@@ -54,6 +54,10 @@ impl Checksums {
         columns.map(|column| &self.columns[column]).chain([&self.footer]).try_for_each(|range| range.verify(file))
     }
 
+    pub(super) fn heap_bytes(&self) -> usize {
+        size_of_val(&self.columns[..])
+    }
+
     /// Fails if the footer of the row group's file is not what was written.
     pub(super) fn verify_footer(&self, file: &OpenFile) -> Result<(), Failure> {
         self.footer.verify(file)

@@ -60,6 +60,10 @@ impl ExtremeRows {
         self.thresholds.0.iter().map(|threshold| threshold.column)
     }
 
+    pub(super) fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.rows[..]) + size_of_val(&self.thresholds.0[..])
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.rows.is_empty()
     }

@@ -23,6 +23,7 @@ mod ids;
 mod key;
 mod key_bytes;
 mod lowest_levels;
+mod near_linear;
 mod read;
 mod screen;
 mod segment;
@@ -51,7 +52,7 @@ pub use self::drawn::DrawnRows;
 pub use self::encodings::EXAMINED_ROWS;
 pub use self::screen::{Screen, Tally};
 pub use self::segment::{BuildOutput, Segment};
-use self::sources::LevelGroups;
+use self::sources::{LevelGroups, SourceRuns};
 pub use self::thresholds::Thresholds;
 pub use self::unsampled::UnsampledRows;
 pub use self::weights::SampleSelection;
@@ -311,7 +312,7 @@ impl Sample {
         self.index.segments[run.segment].groups(run.place)
     }
 
-    fn group(&self, block: BlockId) -> &RowGroup {
+    fn group(&self, block: BlockId) -> &RowGroup<SourceRuns> {
         let run = self.run_of(block);
         &self.groups_of(run).groups[(block - run.blocks.start) as usize]
     }
@@ -325,6 +326,6 @@ impl Sample {
     /// Like [`Sample::sources`], for all the rows in the block's file. A source is `None` if it is gone.
     fn stored_sources(&self, block: BlockId) -> impl Iterator<Item = (Option<BlockId>, u32)> + '_ {
         let covered = &self.index.coverage.segments[self.run_of(block).segment];
-        self.group(block).sources.iter().map(|&(source, rows)| (covered.block_of(source), rows))
+        self.group(block).sources.iter().map(|(source, rows)| (covered.block_of(source), rows))
     }
 }

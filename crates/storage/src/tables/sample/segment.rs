@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::block_lists::BlockLists;
 use super::census::Census;
 use super::extremes::{ExtremeRows, note_extreme_rows};
-use super::sources::{GroupTotals, LevelGroups, Source, Sources};
+use super::sources::{GroupTotals, LevelGroups, Source, SourceRuns, Sources};
 use super::writer::{ADDRESS_COLUMNS, RowGroup};
 use super::{SampleDesign, SampleFile};
 use crate::tables::column_names::find_field;
@@ -49,19 +49,20 @@ pub struct Segment {
     /// The [`Table::dialect_digest`] of each source file. It is stored after `census`, and an older build stored none.
     pub(super) dialect_digests: Vec<u64>,
     is_damaged: AtomicBool,
-    encoded_bytes: u64,
+    memory_bytes: u64,
 }
 
+/// A build writes its two long lists plain, and they are packed as they are read.
 #[derive(Serialize, Deserialize)]
-pub(super) struct StoredSegment {
+pub(super) struct StoredSegment<SourceList = Sources, Runs = SourceRuns> {
     design: SampleDesign,
     /// See [`Table::reading_digest`].
     reading_digest: u128,
     pub(super) source_files: Vec<FileEntry>,
     /// The blocks that the segment covers, including those from which no row was drawn.
-    sources: Vec<Source>,
+    sources: SourceList,
     /// The levels that have any rows, from the lowest.
-    pub(super) levels: Vec<SegmentLevel>,
+    pub(super) levels: Vec<SegmentLevel<Runs>>,
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub(super) lists: Option<BlockLists>,
 }
@@ -78,11 +79,11 @@ pub struct BuildOutput {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct SegmentLevel {
+pub(super) struct SegmentLevel<Runs> {
     pub(super) level: Level,
     index_of_files: Bytes,
     /// One for each block of the files. Their sources are numbered within [`StoredSegment::sources`].
-    pub(super) groups: Vec<RowGroup>,
+    pub(super) groups: Vec<RowGroup<Runs>>,
 }
 
 impl Segment {
@@ -131,10 +132,15 @@ impl Segment {
         let files =
             stored.levels.iter_mut().map(|level| Table::from_bytes(&take(&mut level.index_of_files)).map(Arc::new));
         let files: Vec<_> = files.collect::<Result<_, _>>()?;
-        if !stored.levels.iter().all(|it| it.groups.iter().flat_map(|it| &it.sources).is_sorted_by_key(|it| it.0)) {
+        if !stored.levels.iter().all(|it| RowGroup::are_in_order(&it.groups)) {
             return Err(not_as_written());
         }
-        let sources = Sources::new(take(&mut stored.sources));
+        let sources = take(&mut stored.sources);
+        let of_groups = stored.levels.iter().flat_map(|level| &level.groups).map(RowGroup::memory_bytes);
+        let of_files = stored.source_files.iter().map(|file| size_of_val(file) + file.path.len() + size_of::<u64>());
+        let own_bytes =
+            of_groups.chain(of_files).sum::<usize>() + sources.memory_bytes() + 2 * stored::encode(&stored.lists).len();
+        let memory_bytes = own_bytes as u64 + files.iter().map(|files| files.memory_bytes()).sum::<u64>();
         let row_weight =
             sources.sampled_weights.total() as f64 / files.iter().map(|it| it.total_weight()).sum::<u64>() as f64;
         Ok(Segment {
@@ -146,7 +152,7 @@ impl Segment {
             census,
             dialect_digests,
             is_damaged: AtomicBool::new(false),
-            encoded_bytes: bytes.len() as u64,
+            memory_bytes,
         })
     }
 
@@ -171,9 +177,9 @@ impl Segment {
         self.files.iter().map(|files| files.index.layout.files.bytes()).chain(of_lists).sum()
     }
 
-    /// About how much memory this index takes. Most of it is small numbers, which take more room once decoded.
+    /// About how much memory this index takes.
     pub fn memory_bytes(&self) -> u64 {
-        4 * self.encoded_bytes + self.files.iter().map(|files| files.memory_bytes()).sum::<u64>()
+        self.memory_bytes
     }
 
     /// Whether this process has found one of its blocks lost or damaged.
@@ -301,7 +307,7 @@ fn weigh_in_bytes(table: &Table, blocks: &[BlockId], sources: &mut [Source], sca
     }
 }
 
-fn index_level(table: &Table, files: &[SampleFile]) -> Result<SegmentLevel, Failure> {
+fn index_level(table: &Table, files: &[SampleFile]) -> Result<SegmentLevel<Vec<(u32, u32)>>, Failure> {
     let joined = Table::join(&in_parallel(files, |file| index_verified(file).map(Arc::new))?, None)?;
     check_types(table, &joined)?;
     let groups = Vec::from_iter(files.iter().flat_map(|file| file.groups.iter().cloned()));

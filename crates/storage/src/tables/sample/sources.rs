@@ -6,12 +6,15 @@
 //! Invariant: within a level, rows are in the order of their sources.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::ops::Range;
 
 use firstlight_model::BlockSet;
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::extremes::ExtremeRows;
+use super::near_linear::NearLinear;
 use super::writer::RowGroup;
 use crate::tables::index::{Block, BlockRuns, FileBlocks};
 
@@ -24,6 +27,7 @@ pub(super) struct Source {
     pub(super) extremes: ExtremeRows,
 }
 
+#[derive(Default)]
 pub(super) struct Sources {
     pub(super) blocks: BlockRuns,
     pub(super) sampled_weights: RunningTotals,
@@ -35,22 +39,58 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub(super) fn new(sources: Vec<Source>) -> Sources {
-        let of_file =
-            |sources: &[Source]| FileBlocks::from_iter(sources.iter().map(|it| it.block.start..it.block.end()));
-        let whole = (0..).zip(&sources).filter(|(_, it)| it.sampled_weight == it.block.weight);
-        Sources {
-            blocks: Vec::from_iter(sources.chunk_by(|a, b| a.block.file == b.block.file).map(of_file)).into(),
-            sampled_weights: RunningTotals::of(sources.iter().map(|source| source.sampled_weight)),
-            wholly_sampled: whole.map(|(source, _): (u32, _)| source).collect(),
-            extreme_columns: sources.iter().flat_map(|source| source.extremes.columns()).collect(),
-            extremes: (0..).zip(sources).map(|(at, it)| (at, it.extremes)).filter(|(_, it)| !it.is_empty()).collect(),
+    pub(super) fn memory_bytes(&self) -> usize {
+        let extremes: usize = self.extremes.values().map(ExtremeRows::memory_bytes).sum();
+        self.blocks.memory_bytes() + self.sampled_weights.0.heap_bytes() + extremes
+    }
+}
+
+/// Reads a stored list of [`Source`]s, and never holds it: that would take over a gigabyte for a table of 30 TB.
+impl<'de> Deserialize<'de> for Sources {
+    fn deserialize<D: Deserializer<'de>>(list: D) -> Result<Sources, D::Error> {
+        list.deserialize_seq(SourcesVisitor)
+    }
+}
+
+struct SourcesVisitor;
+
+impl<'de> Visitor<'de> for SourcesVisitor {
+    type Value = Sources;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a list of sources")
+    }
+
+    fn visit_seq<List: SeqAccess<'de>>(self, mut list: List) -> Result<Sources, List::Error> {
+        let (mut files, mut totals) = (Vec::<FileBlocks>::new(), vec![0]);
+        let (mut wholly_sampled, mut all_extremes) = (BlockSet::default(), Vec::new());
+        while let Some(Source { block, sampled_weight, extremes }) = list.next_element()? {
+            let source = totals.len() as u32 - 1;
+            totals.push(totals[source as usize] + sampled_weight);
+            if block.file as usize == files.len() {
+                files.push(FileBlocks::default());
+            }
+            let file =
+                files.last_mut().ok_or_else(|| List::Error::custom("the first source is not of the first file"))?;
+            file.push(block.start..block.end());
+            if sampled_weight == block.weight {
+                wholly_sampled.push(source..source + 1);
+            }
+            all_extremes.extend((!extremes.is_empty()).then_some((source, extremes)));
         }
+        Ok(Sources {
+            blocks: files.into(),
+            sampled_weights: RunningTotals(NearLinear::new(&totals)),
+            wholly_sampled,
+            extreme_columns: all_extremes.iter().flat_map(|(_, extremes)| extremes.columns()).collect(),
+            extremes: all_extremes.into_iter().collect(),
+        })
     }
 }
 
 /// Prefix sums.
-pub(super) struct RunningTotals(Vec<u64>);
+#[derive(Default)]
+pub(super) struct RunningTotals(NearLinear);
 
 impl RunningTotals {
     pub(super) fn of(values: impl Iterator<Item = u64>) -> RunningTotals {
@@ -59,15 +99,42 @@ impl RunningTotals {
             sum += value;
             sum
         };
-        RunningTotals([0].into_iter().chain(values.map(add)).collect())
+        RunningTotals(NearLinear::new(&Vec::from_iter([0].into_iter().chain(values.map(add)))))
     }
 
     pub(super) fn sum(&self, places: Range<u32>) -> u64 {
-        self.0[places.end as usize] - self.0[places.start as usize]
+        self.0.get(places.end as usize) - self.0.get(places.start as usize)
     }
 
     pub(super) fn total(&self) -> u64 {
-        self.0[self.0.len() - 1]
+        self.0.get(self.0.len() - 1)
+    }
+}
+
+/// The packed form of [`RowGroup::sources`]. It is stored as the plain one is.
+#[derive(Clone, Deserialize)]
+#[serde(from = "Vec<(u32, u32)>")]
+pub(super) struct SourceRuns {
+    sources: NearLinear,
+    rows: NearLinear,
+    /// From the first source to the last.
+    span: Range<u32>,
+    is_sorted: bool,
+}
+
+impl From<Vec<(u32, u32)>> for SourceRuns {
+    fn from(runs: Vec<(u32, u32)>) -> SourceRuns {
+        let span = runs.first().zip(runs.last()).map_or(0..0, |(first, last)| first.0..last.0 + 1);
+        let (sources, rows): (Vec<_>, Vec<_>) = runs.iter().map(|run| (u64::from(run.0), u64::from(run.1))).unzip();
+        let is_sorted = sources.is_sorted();
+        SourceRuns { sources: NearLinear::new(&sources), rows: NearLinear::new(&rows), span, is_sorted }
+    }
+}
+
+impl SourceRuns {
+    /// Each run's source, and its rows.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (u32, u32)> + '_ {
+        (0..self.rows.len()).map(|run| (self.sources.get(run) as u32, self.rows.get(run) as u32))
     }
 }
 
@@ -80,7 +147,7 @@ pub(super) struct GroupTotals {
 }
 
 impl GroupTotals {
-    pub(super) fn new(groups: &[RowGroup], row_weight: f64) -> GroupTotals {
+    pub(super) fn new(groups: &[RowGroup<SourceRuns>], row_weight: f64) -> GroupTotals {
         let rows = Vec::from_iter(groups.iter().map(|group| group.rows_from(group.span())));
         let weights = RunningTotals::of(rows.iter().map(|&rows| weigh(rows, row_weight)));
         GroupTotals { rows: RunningTotals::of(rows.into_iter()), weights, row_weight }
@@ -98,7 +165,7 @@ fn weigh(rows: u64, row_weight: f64) -> u64 {
 /// The row groups of one level of a segment.
 #[derive(Clone, Copy)]
 pub(super) struct LevelGroups<'a> {
-    pub(super) groups: &'a [RowGroup],
+    pub(super) groups: &'a [RowGroup<SourceRuns>],
     pub(super) totals: &'a GroupTotals,
 }
 
@@ -127,14 +194,24 @@ impl LevelGroups<'_> {
     }
 }
 
-impl RowGroup {
-    /// From its first source to its last.
+impl RowGroup<SourceRuns> {
+    pub(super) fn memory_bytes(&self) -> usize {
+        let SourceRuns { sources, rows, .. } = &self.sources;
+        size_of::<Self>() + sources.heap_bytes() + rows.heap_bytes() + self.checksums.heap_bytes()
+    }
+
+    /// Whether a level's groups have their rows in the order of their sources.
+    pub(super) fn are_in_order(groups: &[Self]) -> bool {
+        groups.iter().all(|group| group.sources.is_sorted)
+            && groups.is_sorted_by(|earlier, later| earlier.span().end <= later.span().start + 1)
+    }
+
     fn span(&self) -> Range<u32> {
-        self.sources[0].0..self.sources[self.sources.len() - 1].0 + 1
+        self.sources.span.clone()
     }
 
     fn rows_from(&self, sources: Range<u32>) -> u64 {
-        let [start, end] = [sources.start, sources.end].map(|limit| self.sources.partition_point(|it| it.0 < limit));
-        self.sources[start..end].iter().map(|&(_, rows)| u64::from(rows)).sum()
+        let [start, end] = [sources.start, sources.end].map(|limit| self.sources.sources.count_below(limit.into()));
+        (start..end).map(|run| self.sources.rows.get(run)).sum()
     }
 }

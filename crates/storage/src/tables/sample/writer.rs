@@ -50,11 +50,11 @@ pub struct SampleFile {
     pub(super) thresholds: Thresholds,
 }
 
-/// One row group of a sample's file, which is one block of the sample.
+/// One row group of a sample's file, which is one block of the sample. A loaded segment holds its `Runs` packed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RowGroup {
+pub(super) struct RowGroup<Runs = Vec<(BlockId, u32)>> {
     /// Where its rows are from, as run lengths: one of the table's blocks, and how many rows in a row it gave.
-    pub(super) sources: Vec<(BlockId, u32)>,
+    pub(super) sources: Runs,
     /// How many rows of the first of those blocks and of this level are in earlier row groups.
     pub(super) rows_before: u64,
     pub(super) checksums: Checksums,
