@@ -169,6 +169,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 193 [The page for a working day](193-the-page-for-a-working-day.md)
 - 194 [What the interfaces cost](194-what-the-interfaces-cost.md)
 - 260 [Views and saved tables](260-views-and-saved-tables.md)
+- 371 [Uploads that lose nothing, and dropped tables that stay bounded](371-uploads-and-dropped-tables.md)
 - 261 [Skipping blocks through subqueries](261-skipping-through-subqueries.md)
 
 ## Tests and audits

@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 35 | 0 |
+| Lost data | 36 | 0 |
 | Wrong answers | 198 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 108 | 29 |
-| **All** | 413 | 30 |
+| Other broken promises | 109 | 28 |
+| **All** | 415 | 29 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -58,6 +58,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An upgrade that changes the stored format abandons every stream](streams-upgrade-abandons-records.md) | fixed | streams (by hand) |
 | [One wrong date cuts `--retention` to about an hour](streams-wrong-date-cuts-retention.md) | fixed | streams 13b |
 | [A node on an unmounted, empty or old shared store writes records there and trims the log](streams-wrong-shared-store.md) | fixed | streams 4 |
+| [An upload with a malformed record replaces the table of that name](tables-bad-upload-replaces-the-table.md) | fixed | not recorded |
 | [One value that cannot be cast ends a continuous query, and its windows are then deleted](windows-bad-value-ends-query.md) | fixed | windows 4 |
 | [A service that fails only some calls gives a continuous program's windows errors, for good](windows-flaky-service-fails-windows.md) | fixed | new |
 | [A continuous query ends for good when a table that it joins to is refreshed](windows-joined-table-ends-query.md) | fixed | windows 2, tables 2 |
@@ -383,7 +384,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
-| [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | **open** | views, by reading |
+| [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | fixed | views, by reading |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |

@@ -1,6 +1,6 @@
 # A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** views, by reading
 - **Found by:** the author of [views and saved tables](../260-views-and-saved-tables.md)
@@ -12,7 +12,4 @@ version for about an hour. Tables that are being written are not charged either,
 **Cause.** The quota counts what the directory has. The files of a table that has left it stay for the collector's grace period, since a
 query that is being planned may have pinned them.
 
-**Tried.** Weighed by reading, and not built. Charging them to the same quota would stop "drop one to make room" from working for an hour.
-A second, larger limit needs the directory to list what has left it until the collector has deleted that.
-
-**Cost.** None.
+**Fix.** Each table that leaves the directory is noted. Once a user's come to more than the quota, [the oldest are deleted early](../371-uploads-and-dropped-tables.md).

@@ -3,7 +3,6 @@
 import base64
 import subprocess
 from collections.abc import Iterator
-from contextlib import suppress
 from dataclasses import replace
 from itertools import count
 
@@ -17,9 +16,9 @@ import firstlight as client
 from support import streams
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
+from support.files import parquet
 from support.pause_points import between_cuts, held_in_scan
 from support.processes import wait_until
 
@@ -360,12 +359,43 @@ def test_the_statements_of_one_message_are_one_transaction(cluster, ana):
         assert rows(ana, "FROM t") == [(3,)]
 
 
-@known_bug("jobs-dropped-tables-pass-the-quota", match="the store holds")
+OVER_HALF_THE_QUOTA = b"n\n" + b"123456789\n" * (1 << 19)
+
+
 def test_a_user_who_keeps_replacing_a_table_holds_a_bounded_part_of_the_store(cluster, ana):
     earlier = set(cluster.store_folder.glob("saved/*"))
     for _ in range(4):
-        with suppress(RefusedError):
-            upload(ana, "t", b"n\n" + b"123456789\n" * (1 << 19))
+        upload(ana, "t", OVER_HALF_THE_QUOTA)
     folders = set(cluster.store_folder.glob("saved/*")) - earlier
     held = sum(file.stat().st_size for folder in folders for file in folder.glob("rows/*"))
     assert held <= 16 << 20, f"the store holds {held} bytes"
+    assert rows(ana, "SELECT count(n)::INT FROM t") == [(1 << 19,)]
+
+
+def test_replaced_tables_that_jobs_still_read_are_kept_and_leave_no_room(ana):
+    with held_in_scan(0) as held:
+        jobs = []
+        for _ in range(3):
+            upload(ana, "t", OVER_HALF_THE_QUOTA)
+            jobs.append(ana.submit(f"SELECT count(n)::INT AS n FROM t {held}"))
+        with pytest.raises(RefusedError, match="running jobs still read"):
+            upload(ana, "t", b"n\n1\n")
+    assert [final(list(ana.watch(job)))["rows"] for job in jobs] == [[{"n": 1 << 19}]] * 3
+
+
+@pytest.mark.parametrize(
+    ("file_name", "content", "cause"),
+    [
+        ("ragged.csv", b"a,b\n1,2\n3,4,5\n", r"upload\.csv, line 3: it has 3 fields"),
+        ("latin.csv", b"a,b\n1,\xff\xfe\n", "not UTF-8"),
+        ("empty.csv", b"", "the file has no records"),
+        ("cut.jsonl", b'{"a":1}\n{"a":', "line 2"),
+        ("bad-page.parquet", b"PAR1" + bytes(20) + parquet({"a": range(99)})[24:], r"upload\.parquet"),
+    ],
+    ids=lambda value: "" if isinstance(value, bytes) else value.split(".")[0],
+)
+def test_an_upload_that_cannot_be_read_whole_replaces_nothing(ana, file_name, content, cause):
+    upload(ana, "t", b"a\n7\n")
+    with pytest.raises(RefusedError, match=cause):
+        upload(ana, "t", content, file_name)
+    assert rows(ana, "SELECT a::INT FROM t") == [(7,)]

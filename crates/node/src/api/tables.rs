@@ -13,6 +13,7 @@ use crate::cluster::catalog::{AddAttempt, Catalog, Editor, normalised_name};
 use crate::cluster::records::JobRecords;
 use crate::jobs::job::coverage;
 use crate::jobs::saving::Saver;
+use crate::scheduler::Pool;
 use crate::streams::continuous::refuse_name_in_use;
 
 /// The cluster's tables.
@@ -20,6 +21,7 @@ use crate::streams::continuous::refuse_name_in_use;
 pub struct CatalogApi {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) records: Arc<JobRecords>,
+    pub(crate) pool: Pool,
 }
 
 impl CatalogApi {
@@ -49,7 +51,7 @@ impl CatalogApi {
         let (file, reading) =
             ((stored_name(&file_name), bytes), TableDefinition { schema, csv, text, ..Default::default() });
         let editor = Editor { user, is_administrator: session.is_administrator };
-        Box::pin(self.saver().upload(editor, &name, file, reading)).await?;
+        Box::pin(self.saver().upload(&self.pool, editor, &name, file, reading)).await?;
         self.table(&name)
             .await?
             .ok_or_else(|| Failure::Permanent(format!("{name} was dropped as soon as it was saved")))
@@ -128,6 +130,7 @@ impl CatalogApi {
 /// A safe name for an uploaded file, which keeps the endings that give its format and its compression.
 fn stored_name(file_name: &str) -> String {
     let is_ending = |part: &&str| (1..=8).contains(&part.len()) && part.bytes().all(|it| it.is_ascii_alphanumeric());
-    let endings = Vec::from_iter(file_name.rsplit('.').take(2).take_while(is_ending));
+    let after_stem = file_name.split_once('.').map_or(file_name, |(_, rest)| rest);
+    let endings = Vec::from_iter(after_stem.rsplit('.').take(2).take_while(is_ending));
     endings.into_iter().rfold("upload".to_owned(), |name, ending| format!("{name}.{ending}"))
 }

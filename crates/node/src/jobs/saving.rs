@@ -7,12 +7,16 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use firstlight_compute::budget;
 use firstlight_model::api::TableDefinition;
 use firstlight_model::saved::{CatalogChange, Draft, Edit, IfTaken, RelationKind, SavedId};
 use firstlight_model::{Failure, JobId, Plan};
+use firstlight_storage::tables::Table;
 
 use crate::cluster::catalog::{Catalog, Directory, Editor, Outcome, Saved, Verdict};
+use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;
+use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::refuse_name_in_use;
 
 /// This many outcomes are kept even of jobs that are over, since only here can a late client learn why one was refused.
@@ -43,6 +47,7 @@ impl Saver<'_> {
             if let Some(verdict) = self.verdict_in(&directory, job, plan).await? {
                 return Ok(verdict);
             }
+            let before = Vec::from_iter(directory.relations().chain(draft.iter().flatten()).cloned());
             let verdict = match draft.clone() {
                 Ok(draft) => self.try_change(&mut directory, editor, draft, &change.edits).await?,
                 Err(why) => Err(why),
@@ -55,6 +60,8 @@ impl Saver<'_> {
                 if let (Err(_), Some((id, _))) = (&verdict, &change.draft) {
                     // The garbage collector would do this too, but a user at their quota could fill the store meanwhile.
                     _ = self.catalog.delete_saved(*id).await;
+                } else {
+                    _ = self.dispose_of(directory.lacking(before)).await;
                 }
                 return Ok(verdict);
             }
@@ -65,16 +72,19 @@ impl Saver<'_> {
     pub(crate) async fn commit(self, editor: Editor<'_>, draft: Option<Saved>, edits: &[Edit]) -> Result<(), Failure> {
         loop {
             let (version, mut directory) = self.catalog.directory().await?;
+            let before = Vec::from_iter(directory.relations().cloned());
             self.try_change(&mut directory, editor, draft.clone(), edits).await?.map_err(Failure::Permanent)?;
             if self.catalog.swap_directory(version, &directory).await? {
+                _ = self.dispose_of(directory.lacking(before)).await;
                 return Ok(());
             }
         }
     }
 
-    /// Makes a table of one file, in place of any that the editor has under this name.
+    /// Makes a table of one file, in place of any that the editor has under this name, if all of it can be read.
     pub(crate) async fn upload(
         self,
+        pool: &Pool,
         editor: Editor<'_>,
         name: &str,
         (file_name, bytes): (String, Vec<u8>),
@@ -87,15 +97,22 @@ impl Saver<'_> {
         self.try_change(&mut trial, editor, Some(draft.clone()), &edits).await?.map_err(Failure::Permanent)?;
 
         self.catalog.store_saved_file(id, &file_name, bytes).await?;
-        let mut outcome = self.catalog.index_saved(id, reading).await.map(drop);
-        if outcome.is_ok() {
-            outcome = self.commit(editor, Some(draft), &edits).await;
-        }
+        let save = async {
+            self.catalog.index_saved(id, reading).await?;
+            let table = self.catalog.saved_files(id).await?;
+            let statement = Statement::new(editor.user, &format!("the upload of {name}"));
+            pool.run_reading(Priority::Quick, statement.account(pool, None), true, move || read_through(&table))
+                .await?;
+            self.commit(editor, Some(draft), &edits).await
+        };
+        let outcome = save.await;
         if let Err(Failure::Permanent(_)) = outcome {
             _ = self.catalog.delete_saved(id).await;
         }
-        let folder = format!("{}/", self.catalog.saved_folder(id));
-        outcome.map_err(|failure| failure.reworded(|why| why.replace(&folder, "")))
+        let folder = self.catalog.saved_folder(id);
+        outcome.map_err(|failure| {
+            failure.reworded(|why| why.replace(&format!("{folder}/"), "").replace(&folder, "the file"))
+        })
     }
 
     /// Changes this copy of the directory, unless an edit takes a name that something outside it has.
@@ -116,7 +133,25 @@ impl Saver<'_> {
                 checked => checked?,
             }
         }
+        let is_table = draft.as_ref().is_some_and(|draft| draft.kind == RelationKind::Table);
+        if is_table && !Box::pin(self.catalog.trim_dropped(editor.user, self.records.running_plans())).await? {
+            return Ok(Err(format!(
+                "There is no room to save this: running jobs still read more than the quota of tables that {} has dropped \
+                 or replaced. Wait for those jobs, or cancel them",
+                editor.user
+            )));
+        }
         Ok(directory.change(editor, draft, edits, self.catalog.saved_bytes_max))
+    }
+
+    /// Keeps within their owners' quotas the relations that a change has just `dropped`. If this fails, the garbage
+    /// collector still deletes them.
+    async fn dispose_of(self, dropped: Vec<Saved>) -> Result<(), Failure> {
+        for saved in dropped.iter().filter(|saved| saved.kind == RelationKind::Table) {
+            self.catalog.note_dropped(saved).await?;
+            Box::pin(self.catalog.trim_dropped(&saved.owner, self.records.running_plans())).await?;
+        }
+        Ok(())
     }
 
     async fn store_draft(self, user: &str, change: &CatalogChange) -> Result<Option<Saved>, Failure> {
@@ -150,6 +185,13 @@ impl Saver<'_> {
     async fn is_collected(self, job: JobId) -> Result<bool, Failure> {
         Ok(self.records.plan_without_text(job).await?.is_none())
     }
+}
+
+/// Decodes every value. Indexing looks at too little of a file to find a bad record or page, which would fail all queries.
+fn read_through(table: &Table) -> Result<(), Failure> {
+    let columns = Vec::from_iter(0..table.schema().fields().len());
+    (0..table.block_count())
+        .try_for_each(|block| table.batches(block, &columns)?.try_for_each(|batch| batch.and_then(|_| budget::check())))
 }
 
 /// The one row with which a job that makes a table answers, in place of the rows that it wrote.

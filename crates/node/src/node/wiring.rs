@@ -165,7 +165,7 @@ impl Wiring {
             sinks: SinksApi(sinks),
             jobs,
             streams: self.start_streams(stream_listings, threads),
-            catalog: CatalogApi { catalog: self.catalog, records: self.records.clone() },
+            catalog: CatalogApi { catalog: self.catalog, records: self.records.clone(), pool: self.pool.clone() },
             cluster: ClusterApi {
                 membership: self.membership.clone(),
                 exchange: self.exchange,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: an id is in the directory once at most, as a draft or under a name. Once it has left, it never returns.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use bytesize::ByteSize;
 use chrono::{DateTime, Utc};
@@ -81,6 +81,13 @@ impl Directory {
     /// Every relation, whether it has a name or not.
     pub(crate) fn relations(&self) -> impl Iterator<Item = &Saved> {
         self.named.values().chain(self.drafts.values().map(|(saved, _)| saved))
+    }
+
+    /// Those of `relations` that the directory does not have.
+    pub(crate) fn lacking(&self, mut relations: Vec<Saved>) -> Vec<Saved> {
+        let kept = HashSet::<_>::from_iter(self.relations().map(|saved| saved.id));
+        relations.retain(|saved| !kept.contains(&saved.id));
+        relations
     }
 
     pub(crate) fn bytes_of(&self, user: &str) -> u64 {

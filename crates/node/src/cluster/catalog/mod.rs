@@ -7,7 +7,7 @@
 //! | `names` | which names are valid, and free |
 //! | `adding`, `continuation` | adds and drops tables |
 //! | `lookup` | gives a new job its tables, and says how current they are |
-//! | `saved`, `directory` | stores the views and tables that users save, with their names and owners |
+//! | `saved`, `directory`, `dropped` | stores the views and tables that users save, with their names and owners |
 //! | `following`, `source_record` | compares a table with its source, and publishes new versions |
 //! | `periodic_checks` | has one node do that for every table |
 //! | `indexes`, `index_parts`, `caches`, `preload` | stores, loads and caches versions |
@@ -18,6 +18,7 @@ mod adding;
 mod caches;
 mod continuation;
 mod directory;
+mod dropped;
 mod following;
 mod id_samples;
 mod index_parts;

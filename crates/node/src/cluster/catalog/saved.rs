@@ -14,6 +14,7 @@ use firstlight_model::saved::{RelationKind, SavedId, SavedSummary, Session, View
 use firstlight_model::stored::{decode, encode};
 use firstlight_model::{Failure, TableVersion};
 use firstlight_storage::meta::{Put, Version};
+use firstlight_storage::tables::Table;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::directory::{Directory, Saved};
@@ -147,6 +148,13 @@ impl Catalog {
         self.add(&private_name(id), table, &AddAttempt { id: None, replaces: Vec::new() }, || async { Ok(()) }).await
     }
 
+    /// A saved table that has been indexed, without its sample.
+    pub(crate) async fn saved_files(&self, id: SavedId) -> Result<Arc<Table>, Failure> {
+        let name = private_name(id);
+        let collected = || Failure::Permanent("the table took too long to save; try again".to_owned());
+        self.files_of(&name, self.entry(&name).await?.ok_or_else(collected)?.version).await
+    }
+
     /// What a listing says of a saved relation. `None` if it has just been deleted.
     pub(crate) async fn saved_summary(&self, name: &str, saved: &Saved) -> Result<Option<TableSummary>, Failure> {
         let (name, owner) = (name.to_owned(), saved.owner.clone());
@@ -178,6 +186,7 @@ impl Catalog {
         let folders = self.store.list_prefixes(SAVED).await?;
         let ids = folders.iter().filter_map(|folder| u64::from_str_radix(folder, 16).ok());
         let mut stored = BTreeMap::from_iter(ids.map(|id| (SavedId(id), None)));
+        stored.extend(self.dropped().await?.into_iter().map(|saved| (saved.id, None)));
         for (key, entry) in self.meta.list(PREFIX).await? {
             if let Some(id) = saved_id_in(&key[PREFIX.len()..]) {
                 stored.insert(id, Some(decode::<super::CatalogEntry>(&entry.value)?.version));
@@ -189,7 +198,8 @@ impl Catalog {
     /// Deletes all that is stored for an id which the directory will never have again.
     pub(crate) async fn delete_saved(&self, id: SavedId) -> Result<(), Failure> {
         self.remove(&private_name(id)).await?;
-        self.store.delete_prefix(&format!("{SAVED}/{id}")).await
+        self.store.delete_prefix(&format!("{SAVED}/{id}")).await?;
+        self.forget_dropped(id).await
     }
 }
 
