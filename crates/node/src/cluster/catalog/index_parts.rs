@@ -3,7 +3,7 @@
 //! Invariant: a part is stored before any root that lists it, and is kept for as long as such a root is pinned.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use firstlight_model::Failure;
@@ -12,6 +12,7 @@ use firstlight_storage::tables::{IndexRoot, Part, PartId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use tokio::sync::mpsc;
 
 use super::run_blocking;
 use crate::cluster::blobs;
@@ -56,11 +57,14 @@ impl IndexParts {
             parts.extend(loaded);
         }
         // One thread decodes them all. Each thread has huge pages of its own, which parts would pin for as long as they live.
-        let (sender, fetched) = mpsc::channel::<Bytes>();
-        let decode = run_blocking(move || fetched.iter().map(|bytes| Part::from_bytes(&bytes)).collect());
+        let (sender, mut fetched) = mpsc::channel::<Bytes>(REQUESTS_AT_ONCE);
+        let fetched = std::iter::from_fn(move || fetched.blocking_recv());
+        let decode = run_blocking(move || fetched.map(|bytes| Part::from_bytes(&bytes)).collect());
         let fetch = async move {
             let get = async |id: PartId| {
-                read_index_blob(&self.store, table, &part_name(id)).await.map(|bytes| drop(sender.send(bytes)))
+                // If the decoder has gone, its own failure is the one to report.
+                _ = sender.send(read_index_blob(&self.store, table, &part_name(id)).await?).await;
+                Ok(())
             };
             several_at_once(missing.into_iter().map(get).collect()).await
         };

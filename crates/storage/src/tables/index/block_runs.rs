@@ -66,6 +66,12 @@ struct RunPosition {
     weight_before: u64,
 }
 
+impl Default for BlockRuns {
+    fn default() -> BlockRuns {
+        Vec::new().into()
+    }
+}
+
 impl From<Vec<FileBlocks>> for BlockRuns {
     fn from(files: Vec<FileBlocks>) -> BlockRuns {
         let count = files.iter().map(|file| file.0.len()).sum();
