@@ -30,6 +30,9 @@ Decoder = Callable[[list[Any]], "pa.Array[Any]"]
 #: Estimates sample whole blocks, so a frame is written as about this many row groups, within these sizes.
 BLOCKS, BLOCK_ROWS_MIN, BLOCK_ROWS_MAX = 512, 1024, 122_880
 
+#: What `read_result` can read, as a request's header says it.
+ACCEPT = "application/vnd.apache.arrow.stream" + ("; codecs=lz4" if pa.Codec.is_available("lz4") else "")
+
 _DAYS_IN_400_YEARS = 146_097
 _NANOS = {"day": 86_400 * 10**9, "hour": 3600 * 10**9, "min": 60 * 10**9, "sec": 10**9}
 

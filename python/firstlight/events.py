@@ -114,12 +114,12 @@ def events_of(job: str, after: int) -> Request:
     return Request("GET", f"{route('jobs', job, 'events')}?after={after}&omit_large=true", follows=True)
 
 
-def fetch_result(nodes: Nodes, job: str, read: Callable[[IOBase], Result | None]) -> Result:
+def fetch_result(nodes: Nodes, job: str, accept: str, read: Callable[[IOBase], Result | None]) -> Result:
     """What `read` makes of an ended job's Arrow stream. If a node fails halfway, another is asked for all of it.
 
     A proxy may pass on a cut reply as a whole one, so only `read` can tell: it gives `None` if rows are missing.
     """
-    request = Request("GET", route("jobs", job, "result"), follows=True, accept="application/vnd.apache.arrow.stream")
+    request = Request("GET", route("jobs", job, "result"), follows=True, accept=accept)
     failing_since = None
     while True:
         with closing(nodes.send(request, RESTART)) as reply:

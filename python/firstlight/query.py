@@ -182,9 +182,11 @@ class Query:
         """The node leaves a large exact answer's rows out of its event, and they are fetched as Arrow."""
         if event["type"] != "final" or "output" in event or len(event["rows"]) == event["row_count"]:
             return Answer(self.columns, event)
-        from firstlight.arrow import read_result
+        from firstlight.arrow import ACCEPT, read_result
 
-        table = fetch_result(self._nodes, self.job, lambda it: read_result(it, self.columns, event["row_count"]))
+        table = fetch_result(
+            self._nodes, self.job, ACCEPT, lambda it: read_result(it, self.columns, event["row_count"])
+        )
         return Answer(self.columns, event, table)
 
     def _cancel(self) -> None:

@@ -14,7 +14,7 @@ import pytest
 
 import firstlight as client
 from support import endless
-from support.api import RefusedError
+from support.api import ARROW_STREAM, RefusedError
 from support.cluster import running_cluster
 from support.endless import next_estimate
 from support.events import final
@@ -56,6 +56,20 @@ def test_any_node_serves_the_rows_in_their_own_types(cluster):
         assert table.schema.metadata == {b"exact": b"true", b"coverage": b"1", b"row_count": b"1"}
     as_json = {"Accept": "application/json"}
     assert refusal(cluster.api.text, "GET", f"/v1/jobs/{job}/result", headers=as_json).status == 406
+
+
+@pytest.mark.parametrize("more", ["nullif(id % 3, 0)::DECIMAL(20, 2)", "[id, NULL]"], ids=["flat", "nested"])
+def test_a_large_result_comes_compressed_only_to_a_client_that_asks(cluster, more):
+    job = final(cluster.api.run(LARGE.replace(" FROM", f", {more} AS more FROM") + " LIMIT 50000"))["job"]
+    bodies = []
+    for accept in (ARROW_STREAM, f'{ARROW_STREAM}; codecs="zstd, lz4"'):
+        with cluster.api.open("GET", f"/v1/jobs/{job}/result", headers={"Accept": accept}) as reply:
+            bodies.append(reply.read())
+    plain, compressed = (pa.ipc.open_stream(body).read_all() for body in bodies)
+    assert plain["id"].to_pylist() == list(range(ROWS - 1, ROWS - 50_001, -1))
+    assert compressed.equals(plain, check_metadata=True)
+    assert len(bodies[0]) > 50_000 * 200
+    assert "[" in more or len(bodies[1]) < len(bodies[0]) / 4
 
 
 @pytest.mark.parametrize("sql", [LARGE.replace("ORDER", "WHERE id < 0 ORDER"), f"{LARGE} OFFSET {ROWS}"])

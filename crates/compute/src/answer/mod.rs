@@ -30,6 +30,8 @@ use crate::runs;
 /// The least that Arrow allows. Most answers are small, and the default of 64 would make them mostly padding.
 const ALIGNMENT_BYTES: usize = 8;
 
+const END_OF_STREAM: [u8; 8] = [0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
+
 /// Rows with named columns, as an Arrow IPC stream of one batch. A clone shares the bytes.
 ///
 /// The default has no rows and no columns. It stands in an answer whose rows are elsewhere.
@@ -92,6 +94,17 @@ impl ArrowRows {
         }
         let batch = StreamReader::try_new(&self.0[..], None).map_err(unreadable)?.next();
         batch.ok_or_else(|| unreadable("their batch is missing"))?.map_err(unreadable)
+    }
+
+    /// The batch's own message, still compressed, if it can stand as it is in a stream of `schema`.
+    pub fn message_for(&self, schema: &Schema) -> Option<Bytes> {
+        let mut rest = lengths_are_possible(&self.0).then_some(&self.0[..])?;
+        let own = StreamReader::try_new(&mut rest, None).ok()?.schema();
+        // A dictionary would need messages of its own, which the stream's writer must know of.
+        let is_plain = |it: &DataType| !it.is_nested() && !matches!(it, DataType::Dictionary(..));
+        let types = own.fields().iter().map(|field| field.data_type());
+        let fits = types.clone().all(is_plain) && types.eq(schema.fields().iter().map(|field| field.data_type()));
+        Some(self.0.slice_ref(rest.strip_suffix(&END_OF_STREAM).filter(|_| fits)?))
     }
 
     /// The encoded rows.

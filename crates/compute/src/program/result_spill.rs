@@ -3,16 +3,23 @@
 //! Invariant: each object has a unique key, and is complete and durable before anyone is told that key. So attempts
 //! cannot overwrite each other, and a reader does not depend on the writer being alive.
 
+use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_storage::shared::SharedStore;
+use firstlight_storage::shared::{FrameWriter, SharedStore};
 use tokio::runtime::Handle;
+use tokio::task::{JoinError, JoinHandle};
 
+use crate::answer::ArrowRows;
 use crate::budget;
 use crate::error::Result;
 use crate::runs::RunStore;
+
+const QUEUED_BATCHES_MAX: usize = 3;
+const QUEUED_BATCH_BYTES_MAX: usize = 2 << 20;
 
 /// Where one query may spill its results. The methods block.
 #[derive(Clone)]
@@ -35,30 +42,27 @@ impl ResultSpill {
         &self,
         produce: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<(), E>,
     ) -> Result<String, E> {
-        self.write_below(&self.prefix, produce)
+        let key = new_key(&self.prefix);
+        let mut writer = self.store.writer(&key)?;
+        produce(&mut |frame| write_copy(&self.runtime, &mut writer, &frame))?;
+        budget::block_on(&self.runtime, writer.finish())?;
+        Ok(key)
     }
 
-    /// Like [`ResultSpill::write`], for the rows that clients will read. They then need not be copied when the job ends.
+    /// Stores the rows that clients will read, where they need not be copied when the job ends. Returns their key.
+    ///
+    /// One thread merges them all, and compressing is a third of its work. So a few small batches at a time are compressed
+    /// beside it, which stops whenever the task does.
     pub fn write_answer<E: From<Failure>>(
         &self,
-        produce: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<(), E>,
+        produce: impl FnOnce(&mut dyn FnMut(RecordBatch) -> Result<()>) -> Result<(), E>,
     ) -> Result<String, E> {
-        self.write_below(&self.answer_prefix, produce)
-    }
-
-    fn write_below<E: From<Failure>>(
-        &self,
-        prefix: &str,
-        produce: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<(), E>,
-    ) -> Result<String, E> {
-        let key = format!("{prefix}/{:016x}", RandomState::new().hash_one(()));
-        let mut writer = self.store.writer(&key)?;
-        // The store's threads free the frames that it is given, and a task is credited only with what its own thread
-        // frees. So the store gets a copy that is not charged, or the task would seem to hold all that it ever wrote.
-        produce(&mut |frame| {
-            budget::block_on_uncharged(&self.runtime, async { writer.write(Bytes::copy_from_slice(&frame)).await })
-        })?;
-        budget::block_on(&self.runtime, writer.finish())?;
+        let key = new_key(&self.answer_prefix);
+        let mut writer =
+            AnswerWriter { frames: self.store.writer(&key)?, runtime: &self.runtime, queue: VecDeque::new() };
+        produce(&mut |batch| writer.write(batch))?;
+        writer.drain_to(0)?;
+        budget::block_on(&self.runtime, writer.frames.finish())?;
         Ok(key)
     }
 
@@ -69,4 +73,49 @@ impl ResultSpill {
         let runtime = self.runtime.clone();
         Ok(std::iter::from_fn(move || budget::block_on(&runtime, reader.next()).transpose()))
     }
+}
+
+fn new_key(prefix: &str) -> String {
+    format!("{prefix}/{:016x}", RandomState::new().hash_one(()))
+}
+
+/// Compresses an answer's batches, and writes them in order.
+struct AnswerWriter<'a> {
+    frames: FrameWriter,
+    runtime: &'a Handle,
+    /// The batches that are being compressed. Each is also held here, so that the thread which is charged for it frees it.
+    queue: VecDeque<(RecordBatch, JoinHandle<Result<ArrowRows>>)>,
+}
+
+impl AnswerWriter<'_> {
+    fn write(&mut self, batch: RecordBatch) -> Result<()> {
+        // Only the task's own thread has a memory account, and a stack for deeply nested types.
+        let is_flat = batch.columns().iter().all(|column| !column.data_type().is_nested());
+        if !is_flat || batch.get_array_memory_size() > QUEUED_BATCH_BYTES_MAX {
+            self.drain_to(0)?;
+            return write_copy(self.runtime, &mut self.frames, ArrowRows::compress(&batch)?.bytes());
+        }
+        self.queue.push_back((batch.clone(), self.runtime.spawn_blocking(move || ArrowRows::compress(&batch))));
+        self.drain_to(QUEUED_BATCHES_MAX)
+    }
+
+    fn drain_to(&mut self, queued: usize) -> Result<()> {
+        for (_batch, compressing) in self.queue.drain(..self.queue.len().saturating_sub(queued)) {
+            let write = async { self.frames.write(compressing.await.map_err(uncompressed)??.bytes().clone()).await };
+            budget::block_on_uncharged(self.runtime, write)?;
+        }
+        Ok(())
+    }
+}
+
+/// The store's threads free the frames that it is given, and a task is credited only with what its own thread frees. So the
+/// store gets a copy that is not charged, or the task would seem to hold all that it ever wrote.
+fn write_copy(runtime: &Handle, frames: &mut FrameWriter, frame: &[u8]) -> Result<()> {
+    budget::block_on_uncharged(runtime, async { frames.write(Bytes::copy_from_slice(frame)).await })
+}
+
+/// A node that is shutting down drops its blocking tasks, and another node then finishes the job.
+fn uncompressed(error: JoinError) -> Failure {
+    let why = format!("could not write the answer: {error}");
+    if error.is_panic() { Failure::Permanent(why) } else { Failure::Transient(why) }
 }

@@ -16,6 +16,7 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use firstlight_compute::ArrowRows;
 use firstlight_compute::answer::conform;
 use firstlight_model::Failure;
 use firstlight_model::api::Event;
@@ -78,7 +79,8 @@ pub(super) async fn as_arrow(
     if !answer.warnings.is_empty() {
         metadata.insert("warnings".to_owned(), answer.warnings.join("\n"));
     }
-    let mut encoder = Encoder::new(Arc::new(Schema::new_with_metadata(schema.fields().clone(), metadata)))?;
+    let schema = Arc::new(Schema::new_with_metadata(schema.fields().clone(), metadata));
+    let mut encoder = Encoder::new(schema, accepts_lz4(&headers))?;
     let first = encoder.write(&own_rows)?;
     let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(Some((encoder, more_rows)), next_piece));
     let pieces = pieces.map(move |piece| (piece, &slot).0);
@@ -87,9 +89,19 @@ pub(super) async fn as_arrow(
 
 /// Whether the `Accept` header allows an Arrow stream. A request without the header accepts anything.
 fn accepts_arrow(headers: &HeaderMap) -> bool {
-    let accepted = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
-    let mut ranges = accepted.flat_map(|list| list.split(',')).filter_map(|range| range.split(';').next()).peekable();
+    let mut ranges =
+        accepted(headers).flat_map(|list| list.split(',')).filter_map(|range| range.split(';').next()).peekable();
     ranges.peek().is_none() || ranges.any(|range| [ARROW_STREAM, "application/*", "*/*"].contains(&range.trim()))
+}
+
+/// Whether the `Accept` header has a parameter such as `codecs="zstd, lz4"`. Many of Arrow's readers have no codec.
+fn accepts_lz4(headers: &HeaderMap) -> bool {
+    let lists = accepted(headers).flat_map(|list| list.split(';')).filter_map(|it| it.trim().strip_prefix("codecs="));
+    lists.flat_map(|list| list.split([',', '"'])).any(|codec| codec.trim() == "lz4")
+}
+
+fn accepted(headers: &HeaderMap) -> impl Iterator<Item = &str> {
+    headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok())
 }
 
 /// The job's last event, or a 409 that says why it has no result.
@@ -112,7 +124,7 @@ async fn next_piece(unsent: Unsent) -> Result<Option<(Bytes, Unsent)>, Failure> 
     if let Some(more) = &mut more_rows
         && let Some(rows) = more.next().await?
     {
-        return Ok(Some((encoder.write(&rows.decode()?)?, Some((encoder, more_rows)))));
+        return Ok(Some((encoder.write_stored(&rows)?, Some((encoder, more_rows)))));
     }
     Ok(Some((encoder.finish()?, None)))
 }
@@ -121,11 +133,17 @@ async fn next_piece(unsent: Unsent) -> Result<Option<(Bytes, Unsent)>, Failure> 
 struct Encoder {
     schema: SchemaRef,
     writer: StreamWriter<Vec<u8>>,
+    may_compress: bool,
 }
 
 impl Encoder {
-    fn new(schema: SchemaRef) -> Result<Encoder, Failure> {
-        Ok(Encoder { writer: StreamWriter::try_new(Vec::new(), &schema).map_err(unwritable)?, schema })
+    fn new(schema: SchemaRef, may_compress: bool) -> Result<Encoder, Failure> {
+        Ok(Encoder { writer: StreamWriter::try_new(Vec::new(), &schema).map_err(unwritable)?, schema, may_compress })
+    }
+
+    fn write_stored(&mut self, rows: &ArrowRows) -> Result<Bytes, Failure> {
+        let as_stored = self.may_compress.then(|| rows.message_for(&self.schema)).flatten();
+        as_stored.map_or_else(|| self.write(&rows.decode()?), Ok)
     }
 
     fn write(&mut self, batch: &RecordBatch) -> Result<Bytes, Failure> {

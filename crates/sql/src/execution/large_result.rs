@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::output::PartWriter;
-use firstlight_compute::{ArrowRows, ProgramAnswer, ResultSpill, runs};
+use firstlight_compute::{ProgramAnswer, ResultSpill, runs};
 use firstlight_model::api::Column;
 
 use super::output::{Destination, for_a_client, named};
@@ -98,7 +98,7 @@ impl LargeResult {
             let key = self.result_spill.write_answer(|put| {
                 in_frames(rows, &mut |rows| {
                     count += rows.count as u64;
-                    Ok(put(ArrowRows::compress(&for_a_client(columns, &rows)?)?.bytes().clone())?)
+                    Ok(put(for_a_client(columns, &rows)?)?)
                 })
             })?;
             return Ok(Some(ProgramAnswer::spilled(count, key)));

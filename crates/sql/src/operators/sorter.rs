@@ -130,6 +130,18 @@ struct Head {
     taken: usize,
 }
 
+impl Head {
+    /// How many of the batch's rows are not after `bound`.
+    fn rows_through(&self, bound: row::Row) -> usize {
+        let (mut low, mut high) = (self.taken, self.rows.count);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.keys.row(middle) <= bound { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+}
+
 impl SortedMerge {
     /// Outputs all buffered rows up to the smallest last key of any current batch. No unread row can come before those.
     fn next_batch(&mut self) -> Result<Option<RowBatch>> {
@@ -143,8 +155,7 @@ impl SortedMerge {
         let Some(bound) = heads.iter().map(|head| head.keys.row(head.rows.count - 1)).min() else { return Ok(None) };
         let mut due = Vec::new();
         for (at, head) in heads.iter().enumerate() {
-            let rest = (head.taken..head.rows.count).map(|row| ((at, row), head.keys.row(row).data()));
-            due.extend(rest.take_while(|(_, key)| *key <= bound.data()));
+            due.extend((head.taken..head.rows_through(bound)).map(|row| ((at, row), head.keys.row(row).data())));
         }
         let order = sorted_indexes(due.len(), |index| due[index].1);
         let places = Vec::from_iter(order.map(|index| due[index].0));
