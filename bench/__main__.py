@@ -38,6 +38,7 @@ BENCHMARKS = {
     "overheads": Benchmark("scale.overheads", "what jobs cost beside their rows, on 24 one-thread nodes", SERVERS),
     "crowd": Benchmark("scale.crowd", "6,000 maps and 200 reducers on 200 local nodes, through a kill", SERVERS),
     "large-table": Benchmark("scale.large_table", "30 TB in a mock S3: its index, its plans, and one new file"),
+    "large-lakes": Benchmark("scale.large_lakes", "250,000 files as a folder, as Delta Lake and as Iceberg"),
     "stores": Benchmark("stores", "a slow object store, cold and warm, and a table of 200,000 files", SERVERS),
     "lakes": Benchmark("lakes", "a usable estimate on Delta Lake, on Iceberg, and on history with a live stream"),
     "overload": Benchmark("overload", "warm queries while the object store is overloaded, or away", SERVERS),
