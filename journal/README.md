@@ -151,6 +151,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 122 [Drift between files, globs, and odd buckets](122-drift-globs-and-odd-buckets.md)
 - 180 [Index parts](180-index-parts.md)
 - 181 [Planning by ranges and zones](181-planning-by-ranges-and-zones.md)
+- 370 [What a large table's indexes take](370-what-a-large-index-takes.md)
 - 185 [Reading a table through its log](185-reading-through-a-log.md)
 - 186 [What the lakes' libraries cost, and how little of them is used](186-the-lakes-libraries.md)
 - 187 [History and a live stream](187-history-and-a-live-stream.md)
@@ -168,6 +169,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 192 [Estimates for dashboards](192-estimates-for-dashboards.md)
 - 193 [The page for a working day](193-the-page-for-a-working-day.md)
 - 194 [What the interfaces cost](194-what-the-interfaces-cost.md)
+- 372 [A million rows again](372-a-million-rows-again.md)
 - 260 [Views and saved tables](260-views-and-saved-tables.md)
 - 371 [Uploads that lose nothing, and dropped tables that stay bounded](371-uploads-and-dropped-tables.md)
 - 261 [Skipping blocks through subqueries](261-skipping-through-subqueries.md)

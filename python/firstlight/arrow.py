@@ -48,7 +48,8 @@ def read_result(stream: IOBase, columns: list[Column], row_count: int) -> pa.Tab
     `None` if the stream ends before `row_count` rows.
     """
     try:
-        table = pa.ipc.open_stream(stream).read_all()
+        # The batches are small, so handing their buffers to other threads takes longer than decompressing them.
+        table = pa.ipc.open_stream(stream, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
     except pa.ArrowInvalid:
         return None
     if len(table) != row_count:

@@ -51,7 +51,7 @@ impl ResultSpill {
 
     /// Stores the rows that clients will read, where they need not be copied when the job ends. Returns their key.
     ///
-    /// One thread merges them all, and compressing is a third of its work. So a few small batches at a time are compressed
+    /// One thread merges them all, and compressing is its costliest step. So a few small batches at a time are compressed
     /// beside it, which stops whenever the task does.
     pub fn write_answer<E: From<Failure>>(
         &self,
