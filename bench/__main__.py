@@ -24,6 +24,8 @@ BENCHMARKS = {
     "peers": Benchmark("peers", "the CPU for exact answers, beside DuckDB and ClickHouse", ("install-clickhouse",)),
     "layouts": Benchmark("layouts", "the wait, the cost of a sample and the honesty gate, on each of five layouts"),
     "narrowing": Benchmark("narrowing", "how intervals narrow after the sample, and what that costs exact answers"),
+    "usable-rows": Benchmark("usable_rows", "the rows that 200 questions read until their estimates are usable"),
+    "first-try": Benchmark("first_try", "when `sql --table`, with no sample, has a usable estimate of the main job"),
     "ids": Benchmark("ids", "distinct counts, self-joins, windows and lookups by id, from the samples of ids"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
@@ -37,12 +39,14 @@ BENCHMARKS = {
     "calm": Benchmark("scale.calm", "a rush on 8 to 64 nodes that share four cores: its CPU, and its false alarms"),
     "overheads": Benchmark("scale.overheads", "what jobs cost beside their rows, on 24 one-thread nodes", SERVERS),
     "crowd": Benchmark("scale.crowd", "6,000 maps and 200 reducers on 200 local nodes, through a kill", SERVERS),
+    "etcd": Benchmark("scale.etcd_overload", "what 200 local nodes ask of etcd, and how it recovers", SERVERS),
     "large-table": Benchmark("scale.large_table", "30 TB in a mock S3: its index, its plans, and one new file"),
     "large-lakes": Benchmark("scale.large_lakes", "250,000 files as a folder, as Delta Lake and as Iceberg"),
     "stores": Benchmark("stores", "a slow object store, cold and warm, and a table of 200,000 files", SERVERS),
     "lakes": Benchmark("lakes", "a usable estimate on Delta Lake, on Iceberg, and on history with a live stream"),
     "overload": Benchmark("overload", "warm queries while the object store is overloaded, or away", SERVERS),
     "windows": Benchmark("streams.live", "200,000 scans a second through Kafka, and the delay of windows", SERVERS),
+    "soak": Benchmark("streams.soak", "a million scans a second for 20 minutes, beside 80 analysts", SERVERS),
     "flink": Benchmark("streams.drain", "a backlog in Kafka, by turns with Flink", (*SERVERS, "install-flink")),
 }
 

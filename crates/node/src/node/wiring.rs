@@ -43,6 +43,7 @@ use crate::sinks::Sinks;
 use crate::streams::continuous::ContinuousPlanner;
 use crate::streams::freezes::Freezes;
 use crate::streams::ingest::Ingest;
+use crate::streams::relay::Relays;
 use crate::streams::sequencing::Sequencing;
 use crate::worker::{ReportOutbox, WorkerServices, Workers};
 
@@ -124,9 +125,9 @@ impl Wiring {
             .spawn(drain::await_stored_request(self.membership.clone(), self.lifecycle.drain_request.clone()));
         let workers = self.workers();
         let runner = self.coordinator_runner();
-        let takeover = self.takeover(runner.clone());
         let monitor = self.monitor(workers.clone());
         let jobs = self.jobs_api(runner.clone(), workers.clone());
+        let takeover = self.takeover(runner.clone(), jobs.submitter.clone());
         let router = Router {
             submitter: jobs.submitter.clone(),
             workers: workers.clone(),
@@ -224,8 +225,12 @@ impl Wiring {
         })
     }
 
-    fn takeover(&self, runner: Arc<CoordinatorRunner>) -> Arc<Takeover> {
+    fn takeover(&self, runner: Arc<CoordinatorRunner>, submitter: Arc<Submitter>) -> Arc<Takeover> {
         Arc::new(Takeover {
+            start_again: Box::new(move |job, job_state| {
+                let submitter = submitter.clone();
+                Box::pin(async move { submitter.successor(&job, &job_state).await.map(drop) })
+            }),
             membership: self.membership.clone(),
             health: self.health.clone(),
             records: self.records.clone(),
@@ -254,7 +259,14 @@ impl Wiring {
     }
 
     fn start_streams(&self, listings: watch::Receiver<Snapshot>, threads: usize) -> StreamsApi {
+        let relays = Relays {
+            streams: self.streams.clone(),
+            membership: self.membership.clone(),
+            health: self.health.clone(),
+            exchange: self.exchange.clone(),
+        };
         let sequencing = Arc::new(Sequencing {
+            relays: relays.clone(),
             membership: self.membership.clone(),
             records: self.records.clone(),
             catalog: self.catalog.clone(),
@@ -271,7 +283,7 @@ impl Wiring {
         let freezes = Freezes::new();
         self.lifecycle.spawn_vital("the watch for freezes", freezes.clone().watch());
         let ingest = Arc::new(Ingest {
-            streams: self.streams.clone(),
+            relays,
             membership: self.membership.clone(),
             exchange: self.exchange.clone(),
             cluster_clock: self.cluster_clock.clone(),
@@ -331,6 +343,7 @@ impl Wiring {
             under_way,
         });
         let followers = Followers {
+            submitter: submitter.clone(),
             catalog: self.catalog.clone(),
             clock: self.clock,
             cluster_clock: self.cluster_clock.clone(),

@@ -3,8 +3,10 @@
 //! Invariant: an error over part of the input costs only that early answer, and never fails the job.
 
 use bytes::Bytes;
-use firstlight_compute::{Coverage, Pages, Precision, ProgramAnswer, ResultSpill};
-use firstlight_estimator::{Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
+use firstlight_compute::{Coverage, Pages, Precision, ProgramAnswer, ResultSpill, budget};
+use firstlight_estimator::{
+    CensusDesign, CutSample, Estimator, MIN_GROUP_SHARE, MIN_ROWS_FOR_ALL_GROUPS, unseen_share,
+};
 use firstlight_model::api::Column;
 use firstlight_model::{Failure, Plan};
 
@@ -14,7 +16,7 @@ use super::finisher::{AnswerRows, Apply, Finisher};
 use super::known_count;
 use super::large_result::LargeResult;
 use super::output::{Destination, destination, encoded, exact};
-use super::partial_result::{CandidateRows, PartialResult};
+use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::reducer::Reducer;
 use super::replication::{ReplicatedGroups, Spread};
 use super::undecided::Undecided;
@@ -31,14 +33,14 @@ use crate::operators::{Grouping, RowBatch, local};
 pub(crate) struct AnswerBuilder {
     columns: Vec<Column>,
     destination: Destination,
-    reducer: Reducer,
+    pub(super) reducer: Reducer,
     finisher: Finisher,
     /// Absent if the coordinator's operators need all their rows at once.
     large_result: Option<LargeResult>,
     analysis: IntervalAnalysis,
-    derived: Option<DerivedColumns>,
+    pub(super) derived: Option<DerivedColumns>,
     /// Scales early answers up. Without it, an early answer is the result over the blocks read so far.
-    estimator: Option<Estimator>,
+    pub(super) estimator: Option<Estimator>,
     /// Whether the scan starts with the table's kept sample.
     has_sample: bool,
     /// Whether the first aggregate has keys, so that a group could be missing from an estimate.
@@ -47,7 +49,7 @@ pub(crate) struct AnswerBuilder {
     known_count: Option<u64>,
     until_error: Option<f64>,
     /// Whether early answers also include their unscaled rows, which a client can verify.
-    receipt: bool,
+    pub(super) receipt: bool,
 }
 
 impl AnswerBuilder {
@@ -115,6 +117,11 @@ impl AnswerBuilder {
         AnswerBuilder { estimator: Some(estimator), known_count: None, ..self }
     }
 
+    /// The same builder, for mappers that take this `census`.
+    pub(super) fn with_census(self, census: Option<CensusDesign>) -> AnswerBuilder {
+        AnswerBuilder { estimator: self.estimator.map(|estimator| estimator.with_census(census)), ..self }
+    }
+
     /// Turns one partition's state into its encoded partial result.
     pub(crate) fn reduce(
         &self,
@@ -122,13 +129,22 @@ impl AnswerBuilder {
         state: Pages<'_>,
         coverage: &Coverage,
     ) -> firstlight_compute::Result<Bytes> {
-        match self.partial(grouping, state, coverage).map_err(Failure::from) {
+        self.partial_or_failure(grouping, state, coverage)?.to_bytes()
+    }
+
+    pub(super) fn partial_or_failure(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        coverage: &Coverage,
+    ) -> Result<PartialResult, Failure> {
+        match self.partial(grouping, state, coverage, Tally::default()).map_err(Failure::from) {
             // An error over part of the input may vanish once all of it is in, so it must not fail the reducer. It
             // travels in the partial result, and `finish` then withholds only this answer.
             Err(Failure::Permanent(why)) if !coverage.complete => {
-                PartialResult { failure: Some(why), ..PartialResult::default() }.to_bytes()
+                Ok(PartialResult { failure: Some(why), ..PartialResult::default() })
             }
-            outcome => outcome?.to_bytes(),
+            outcome => outcome,
         }
     }
 
@@ -139,6 +155,8 @@ impl AnswerBuilder {
         partitions: &[Bytes],
         coverage: &Coverage,
     ) -> firstlight_compute::Result<ProgramAnswer> {
+        // Each is copied once as it is read, and once more for its rows.
+        budget::reserve_if_large(2 * partitions.iter().map(Bytes::len).sum::<usize>())?;
         let partials = partitions
             .iter()
             .map(|bytes| PartialResult::from_bytes(bytes))
@@ -159,7 +177,25 @@ impl AnswerBuilder {
         if let Some(why) = partials.iter().find_map(|partial| partial.failure.as_ref()) {
             return Err(Failure::Permanent(why.clone()));
         }
+        let partials = self.counts_of_nothing(grouping, &partials, coverage)?.map_or(partials, |zeros| vec![zeros]);
         Ok(self.early_answer(grouping, &partials, coverage)?)
+    }
+
+    /// The one row of counts that no sampled row has reached. No reducer has a group for it, but it has intervals.
+    fn counts_of_nothing(
+        &self,
+        grouping: &Grouping,
+        partials: &[PartialResult],
+        coverage: &Coverage,
+    ) -> Result<Option<PartialResult>> {
+        let is_empty = self.has_sample && partials.iter().all(|partial| partial.groups == 0);
+        let Some(estimator) = self.estimator.as_ref().filter(|_| is_empty) else { return Ok(None) };
+        let sample = estimator.at(coverage)?;
+        let Some(zeros) = grouping.aggregation.zero_counts()?.filter(|_| sample.has_whole_level()) else {
+            return Ok(None);
+        };
+        let state = Box::new(std::iter::once(Ok(zeros)));
+        self.reducer.scaled(grouping, state, (&self.analysis, &sample), self.receipt, Tally::default()).map(Some)
     }
 
     /// The rows of a window that has records, with the coordinator's operators run by `apply`. An open window's records
@@ -173,7 +209,17 @@ impl AnswerBuilder {
         self.finisher.merge(&self.reducer, partials.iter().map(|partial| &partial.plain), is_closed, apply)
     }
 
-    fn partial(&self, grouping: &Grouping, state: Pages<'_>, coverage: &Coverage) -> Result<PartialResult> {
+    /// `others` counts the partition's groups that are not in `state`, none of which can be in the answer.
+    pub(super) fn partial(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        coverage: &Coverage,
+        others: Tally,
+    ) -> Result<PartialResult> {
+        if let Some(estimator) = self.estimator.as_ref().filter(|_| !coverage.complete) {
+            return self.scaled_partial(grouping, state, &estimator.at(coverage)?, others);
+        }
         let mut state: Pages<'_> = Box::new(state.map(|page| grouping.aggregation.without_empty_groups(page?)));
         if let Some(large_result) = self.large_result.as_ref().filter(|_| coverage.complete) {
             let mut groups = 0;
@@ -186,18 +232,35 @@ impl AnswerBuilder {
             })?;
             return Ok(PartialResult { groups, plain, ..PartialResult::default() });
         }
-        let Some(estimator) = self.estimator.as_ref().filter(|_| !coverage.complete) else {
-            return self.reducer.plain(grouping, state, coverage.complete);
-        };
-        let (sample, mut replicated) = (estimator.at(coverage)?, ReplicatedGroups::default());
-        let replicating = state.map(|page| {
-            if let (Some(derived), Ok(page)) = (&self.derived, &page) {
-                replicated.add(&derived.calls, &sample, &grouping.aggregation, page)?;
+        let partial = self.reducer.plain(grouping, state, coverage.complete)?;
+        Ok(PartialResult { groups: others.groups + partial.groups, ..partial })
+    }
+
+    fn scaled_partial(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        sample: &CutSample<'_>,
+        others: Tally,
+    ) -> Result<PartialResult> {
+        let (aggregation, mut replicated) = (&grouping.aggregation, ReplicatedGroups::default());
+        let (mut counted_rows, mut largest_unread_group) = (0.0, 0.0);
+        let read_groups = state.map(|page| {
+            let page = page?;
+            if let census @ [_, ..] = &sample.census(aggregation, &page)[..] {
+                counted_rows += census.iter().map(|group| group.rows).sum::<f64>();
+                let unread = census.iter().zip(aggregation.totals(&page).swap_remove(0)).filter(|it| it.1 == 0.0);
+                largest_unread_group = unread.map(|it| it.0.rows).fold(largest_unread_group, f64::max);
             }
-            page
+            let page = aggregation.without_empty_groups(page)?;
+            if let Some(derived) = &self.derived {
+                replicated.add(&derived.calls, sample, aggregation, &page)?;
+            }
+            Ok(page)
         });
-        let partial = self.reducer.scaled(grouping, Box::new(replicating), (&self.analysis, &sample), self.receipt)?;
-        Ok(PartialResult { replicated: replicated.encode()?, ..partial })
+        let partial =
+            self.reducer.scaled(grouping, Box::new(read_groups), (&self.analysis, sample), self.receipt, others)?;
+        Ok(PartialResult { replicated: replicated.encode()?, counted_rows, largest_unread_group, ..partial })
     }
 
     fn merge(
@@ -252,6 +315,8 @@ impl AnswerBuilder {
         let may_lack_groups = self.has_keys && sampled_rows.is_some_and(|rows| rows < MIN_ROWS_FOR_ALL_GROUPS);
         let for_all_groups =
             sampled_rows.filter(|_| may_lack_groups).map_or(1.0, |rows| MIN_ROWS_FOR_ALL_GROUPS as f64 / rows as f64);
+        let counted_rows = partials.iter().map(|partial| partial.counted_rows).sum::<f64>() / grouping.sets() as f64;
+        let lacks_group = partials.iter().any(|partial| partial.largest_unread_group > MIN_GROUP_SHARE * counted_rows);
         let undecided = self.reducer.membership.as_ref().map_or_else(Undecided::default, |membership| {
             let offered: usize = partials.iter().map(|partial| partial.scaled.offered).sum();
             let contenders = partials.iter().flat_map(|partial| &partial.contenders);
@@ -261,7 +326,8 @@ impl AnswerBuilder {
         let is_cut_short = shown.row_count > shown.rows.count;
         // Where the reducers judge which groups are shown, they allow for near ties, and the replicates do not.
         let unjudged = if self.reducer.membership.is_none() { spread.hidden_rows } else { 0 };
-        let at_most = match (may_lack_groups, undecided.forbids_stopping || unjudged > 0 || is_cut_short) {
+        let at_most = match (may_lack_groups || lacks_group, undecided.forbids_stopping || unjudged > 0 || is_cut_short)
+        {
             (true, _) => Precision::Imprecise,
             (false, true) => Precision::Usable,
             (false, false) => Precision::Sufficient,

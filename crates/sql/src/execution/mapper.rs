@@ -4,13 +4,15 @@
 
 use arrow::array::{AsArray, RecordBatch};
 use firstlight_compute::{Fetch, MapOutput, Page};
+use firstlight_estimator::CensusDesign;
 use firstlight_model::{BlockId, Chunk, Plan};
 
+use super::census::CensusTaker;
 use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
 use super::top_k::TopK;
-use super::units::{aggregate_chunk, needs_replicates};
+use super::units::{aggregate_chunk_with, needs_replicates};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
@@ -25,6 +27,9 @@ pub(crate) struct Mapper {
     pub grouping: Grouping,
     /// Whether this is an inner aggregate by the sample's key, in which only heavy hitters' groups are estimated.
     is_nested: bool,
+    /// Whether the query counts the sample's keys, in which case reducers make most of the observations.
+    counts_keys: bool,
+    census: Option<CensusTaker>,
 }
 
 impl Mapper {
@@ -42,7 +47,21 @@ impl Mapper {
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
         let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?
             .assigning_units(needs_replicates(&grouping, pipeline.may_repeat_rows()));
-        Ok(Mapper { reader, pipeline, limit, grouping, is_nested: keys.inner_groups.is_some() })
+        let census = CensusTaker::new(split, plan, &grouping.aggregation, &reader)?;
+        Ok(Mapper {
+            reader,
+            pipeline,
+            limit,
+            grouping,
+            is_nested: keys.inner_groups.is_some(),
+            counts_keys: keys.counts_keys(),
+            census,
+        })
+    }
+
+    /// Which chunks take a census, if any do.
+    pub(crate) fn census(&self) -> Option<CensusDesign> {
+        self.census.as_ref().map(|census| census.design.clone())
     }
 
     /// The most rows that the joins can make of one of the table's.
@@ -50,17 +69,22 @@ impl Mapper {
         self.pipeline.most_copies()
     }
 
-    pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        self.reader.fetch(block)
+    pub(crate) fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+        let own = self.reader.fetch(chunk.block)?;
+        let Some(census) = &self.census else { return Some(own) };
+        let all = futures::future::try_join_all([own].into_iter().chain(census.fetches(chunk)));
+        Some(Box::pin(async move { all.await.map(drop) }))
     }
 
     pub(crate) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (observe, weight) = (self.reader.observation(chunk), self.reader.weight(chunk.block));
-        if self.reader.can_mark_retired(chunk) && self.grouping.aggregation.is_observable() {
+        if self.reader.can_mark_retired(chunk) && self.grouping.aggregation.can_mark_retired() {
             let (page, skipped_records) = self.aggregate_with_retired(chunk.block)?;
             return Ok(MapOutput { page, weight, skipped_records });
         }
-        let (mut page, skipped_records) = aggregate_chunk(&self.grouping, observe, |sink, retired| {
+        let aggregation = &self.grouping.aggregation;
+        let grouper = if self.counts_keys { aggregation.grouper() } else { aggregation.sparse_grouper() };
+        let (mut page, skipped_records) = aggregate_chunk_with(grouper, &self.grouping, observe, |sink, retired| {
             self.pass(
                 |sink| self.reader.read(chunk.block, &WHOLE, sink, &mut |rows| self.pipeline.run(rows, retired)),
                 sink,
@@ -69,6 +93,9 @@ impl Mapper {
         if self.is_nested {
             // The groups of whole keys are not scaled up, and their observations would double the state.
             page = self.grouping.aggregation.retain_single_rows(&page)?;
+        }
+        if let Some(census) = &self.census {
+            page = census.add_to(page, chunk, &self.grouping.aggregation)?;
         }
         Ok(MapOutput { page, weight, skipped_records })
     }
