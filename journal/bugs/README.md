@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 36 | 0 |
+| Lost data | 37 | 0 |
 | Wrong answers | 198 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 109 | 28 |
-| **All** | 415 | 29 |
+| Other broken promises | 110 | 27 |
+| **All** | 417 | 28 |
 
 ## Open, and losing data or giving a wrong answer
 
