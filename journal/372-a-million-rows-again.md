@@ -17,6 +17,7 @@ A million rows took about twice DuckDB's time to reach pandas, against a goal of
 
 In the last three turns, all of it took 1,414, 1,202 and 786 ms, against 1,395, 1,302 and 829 before, and 724, 682 and 380 for DuckDB on eight threads. Those are medians of four.
 The best single runs were 1,134, 946 and 613, against 1,270, 1,161 and 741. Both builds gave equal frames.
+With 32 threads for each engine, at a load of about 100, the benchmark gave 1,546 ms against 494, or 3.1 times.
 
 Storing small answers uncompressed was weighed and not built: it would double what they take of `--kept-answers`, and of a link to S3.
 
