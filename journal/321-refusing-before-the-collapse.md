@@ -24,4 +24,5 @@ And overdue answers had 35% on top of the refreshes' 15%, for as long as any was
 | Refuse by the backlog of openings | A rush of 80 is such a backlog. Not built. |
 | **Refuse while a crowd of jobs has stood for 5 s, and openings take over 40%** | Chosen. It spares users with fewer than two jobs, so the queue settles near two for each user. |
 | No floor for overdue answers | A rush and a recovery need it for a few seconds. Not built. |
-| **That floor is a loan of 2 s**, repaid by refreshes that take under 15% | Chosen. Continuous queries keep theirs. The refusal for refreshes moves to 12%, below the cap. |
+| That floor is a loan of 2 s | Built. Under the 80 analysts' test the loan ran out, and about 20 of 84 jobs had a refresh of over 10 s. That was one run of a lightly optimised build on shared cores. |
+| **A loan of 10 s**, repaid by refreshes that take under 15% | Chosen. Continuous queries keep theirs. The refusal for refreshes moves to 12%, below the cap. |

@@ -13,7 +13,7 @@ const SAVINGS_MAX: Duration = Duration::from_millis(100);
 const DEBT_MAX: Duration = Duration::from_secs(2);
 
 /// Overdue answers may take this much beyond the refreshes' floor. It is earned back by refreshes that take less.
-const OVERDUE_CREDIT: Duration = Duration::from_secs(2);
+const OVERDUE_CREDIT: Duration = Duration::from_secs(10);
 
 /// A kind of work. The order is that of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -118,7 +118,7 @@ fn overdue_refreshes_keep_to_15_percent_once_their_credit_is_spent() {
     let overdue = ("bob", Demand { urgency: Urgency::Overdue, ..refreshing() });
     let mut queue = busy_with(&[[("ann", mapping(Finishing))].as_slice(), &[overdue; 500]].concat());
     assert_eq!(shares(&mut queue, 5000), [50, 50]);
-    shares::<2>(&mut queue, 5000);
+    shares::<2>(&mut queue, 30_000);
     assert_eq!(shares(&mut queue, 60_000), [85, 15]);
 }
 
