@@ -29,6 +29,7 @@ BENCHMARKS = {
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
     "saturation": Benchmark("saturation", "arrivals at one, two and four times what the cluster can finish"),
     "interfaces": Benchmark("interfaces", "a small result, an estimate and a million rows, through each interface"),
+    "suites": Benchmark("suites", "TPC-H, TPC-DS and windows by shipment, beside DuckDB", ("install-tpcds",)),
     "tpch": Benchmark("tpch", "TPC-H at scale 10, and again with a node killed in each query"),
     "limits": Benchmark("limits", "memory, backpressure, recovery and combining"),
     "outage": Benchmark("outage", "the wait for a usable estimate while a node dies or freezes"),

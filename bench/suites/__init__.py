@@ -1,0 +1,1 @@
+"""TPC-H, TPC-DS and windows by shipment, beside DuckDB."""
