@@ -20,6 +20,7 @@ mod contention;
 mod continuous;
 mod cpu_limit;
 mod heap;
+mod helpers;
 pub mod runaway;
 mod task;
 #[cfg(test)]
@@ -41,6 +42,8 @@ pub use self::continuous::for_one_window;
 pub use self::cpu_limit::{thread_time, within, within_time_and_memory};
 pub(crate) use self::heap::disown;
 pub use self::heap::{Counting, process_bytes as heap_bytes};
+use self::helpers::Helpers;
+pub use self::helpers::{Help, in_parallel};
 pub use self::task::{
     Pause, check, check_or_unwind, handed_over, node_limit_bytes, reserve, reserve_if_large, suspended,
 };
@@ -82,6 +85,7 @@ struct Charges {
     alarms: Alarms,
     contention: Contention,
     spender: Spender,
+    helpers: OnceLock<Helpers>,
 }
 
 impl Charges {

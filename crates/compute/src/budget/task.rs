@@ -55,7 +55,7 @@ impl Account {
     /// that lives as long as the account, such as a program with its joins' hash tables.
     pub fn run_and_keep<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let (value, kept_bytes) = self.loading(|| self.for_task(Spender::Step).run_task(pause, work))?;
-        self.keep(kept_bytes);
+        self.keep(chargeable(kept_bytes));
         Ok(value)
     }
 
@@ -64,7 +64,8 @@ impl Account {
         self.charges.contention.kept_bytes.fetch_add(bytes, Relaxed);
     }
 
-    fn run_task<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<(T, u64)> {
+    /// Also returns what `work` left allocated, less what it freed.
+    pub(super) fn run_task<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<(T, isize)> {
         if let Some(failure) = self.charges.failure.get() {
             return Err(failure.clone());
         }
@@ -84,18 +85,25 @@ impl Account {
             let mut task = CURRENT.take().expect("nested tasks put the outer one back");
             match (task.stopped.take(), outcome) {
                 (Some(failure), _) => Err(failure),
-                (None, Ok(outcome)) => outcome.map(|value| (value, task.allocated_bytes())).map_err(Failure::abridged),
+                (None, Ok(outcome)) => outcome.map(|value| (value, task.counted_bytes())).map_err(Failure::abridged),
                 (None, Err(panic)) => resume_unwind(panic),
             }
         })
     }
 }
 
+fn chargeable(counted_bytes: isize) -> u64 {
+    // What a task hands to another thread to free stays on its count, which could then grow without limit.
+    (counted_bytes.max(0) as u64).min(heap::owned_bytes()) / GRAIN_BYTES * GRAIN_BYTES
+}
+
 impl RunningTask {
+    fn counted_bytes(&self) -> isize {
+        heap::thread_bytes().wrapping_sub(self.baseline)
+    }
+
     fn allocated_bytes(&self) -> u64 {
-        // What a task hands to another thread to free stays on its count, which could then grow without limit.
-        let counted_bytes = heap::thread_bytes().wrapping_sub(self.baseline).max(0) as u64;
-        counted_bytes.min(heap::owned_bytes()) / GRAIN_BYTES * GRAIN_BYTES
+        chargeable(self.counted_bytes())
     }
 
     fn set_charges(&mut self, held_bytes: u64, reserved_bytes: u64) {
@@ -178,6 +186,16 @@ pub fn suspended<T>(other: impl FnOnce() -> T) -> T {
     }
     let _resume = Resume(CURRENT.take(), heap::thread_bytes(), runaway::work_for(None));
     other()
+}
+
+/// Makes the outcome of a helper's task this task's own: its memory, or the reason for which it was stopped.
+pub(super) fn adopt<T>(outcome: Result<(T, isize)>) -> Result<T> {
+    CURRENT.with_borrow_mut(|task| match (task, &outcome) {
+        (Some(task), Ok((_, bytes))) => task.baseline = task.baseline.wrapping_sub(*bytes),
+        (Some(task), Err(failure)) => _ = task.stopped.get_or_insert_with(|| failure.clone()),
+        (None, _) => {}
+    });
+    outcome.map(|(value, _)| value)
 }
 
 /// The whole budget of the node on which this thread's task runs. `None` outside a task.

@@ -71,7 +71,11 @@ impl ProgramLoader {
     pub(crate) fn account(&self, job: &Job) -> Account {
         let open = || {
             let account = Statement::new(&job.plan.user, &job.plan.work.to_string()).account(&self.pool, Some(job.id));
-            if job.plan.continuous.is_some() { account.for_continuous_job() } else { account }
+            if job.plan.continuous.is_some() {
+                account.for_continuous_job()
+            } else {
+                self.pool.helping(job.id, account)
+            }
         };
         job.account.get_or_init(open).clone()
     }

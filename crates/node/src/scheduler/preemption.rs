@@ -51,6 +51,15 @@ impl Pool {
         self.0.budget.account()
     }
 
+    /// Lets the tasks of a `job`, whose `account` this is, share their work with the pool's other threads.
+    pub(crate) fn helping(&self, job: JobId, account: Account) -> Account {
+        let (pool, priority) = (self.clone(), Priority::Answer(job));
+        account.helped_by(self.threads().saturating_sub(1), move |help| {
+            let pause = pool.pause(priority, CancellationToken::new());
+            pool.spawn(priority, async move { help(pause) }).detach();
+        })
+    }
+
     /// The check that a task of `priority` makes now and then. It yields if the task's quantum has ended, and fails
     /// once `unwanted` is cancelled.
     pub(crate) fn pause(&self, priority: Priority, unwanted: CancellationToken) -> Pause {
