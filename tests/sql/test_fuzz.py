@@ -2,6 +2,7 @@
 
 import pytest
 
+from sql.fuzz import joins, windows
 from sql.fuzz.trial import Outcome, run_seed
 from support import column_cache
 from support.cluster import running_cluster
@@ -35,6 +36,12 @@ def test_rewritten_forms_agree_with_duckdb_in_each_time_zone(seed, cluster_on, t
 @pytest.mark.parametrize("seed", [0, 2])
 def test_queries_that_skip_blocks_agree_with_duckdb(seed, cluster_on, tmp_path):
     assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, skips=True)))
+
+
+@pytest.mark.parametrize("seed", [0, 3])
+@pytest.mark.parametrize("write_query", [joins.query, windows.query], ids=["joins", "windows"])
+def test_joins_of_many_tables_and_window_functions_agree_with_duckdb(seed, write_query, cluster_on, tmp_path):
+    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, write_query=write_query)))
 
 
 @pytest.mark.parametrize("memory", [column_cache.ROOMY, column_cache.CRAMPED], ids=["roomy", "cramped"])

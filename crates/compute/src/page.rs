@@ -4,9 +4,10 @@
 //! keep rising, with no hash in two pages. So a reducer's part of any run is contiguous, and runs of any size can be
 //! merged a range of hashes at a time, by code that knows nothing of what the other columns mean.
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{Array, AsArray, MutableArrayData, RecordBatch, make_array};
 use arrow::compute::interleave_record_batch;
-use arrow::datatypes::UInt32Type;
+use arrow::datatypes::{DataType, UInt32Type};
+use arrow::error::ArrowError;
 use firstlight_model::{Failure, Partition};
 
 use crate::error::Result;
@@ -28,15 +29,18 @@ impl Page {
 
     /// Every row of one or more pages of the same schema, as one page.
     pub fn interleave(pages: &[Page]) -> Result<Page> {
-        let mut rows = Vec::with_capacity(pages.iter().map(Page::rows).sum());
-        for (page, at) in pages.iter().zip(0u32..) {
-            rows.extend(page.hashes().iter().zip(0u32..).map(|(&hash, row)| (hash, at, row)));
+        let mut stretches = Vec::new();
+        for (page, at) in pages.iter().zip(0..) {
+            let mut start = 0;
+            for equal in page.hashes().chunk_by(u32::eq) {
+                let end = start + equal.len() as u32;
+                stretches.push(Stretch { hash: equal[0], page: at, start, end });
+                start = end;
+            }
         }
-        // The stable sort finds the stretches that are already in order, and only merges them.
-        rows.sort_by_key(|&(hash, ..)| hash);
-        let places: Vec<(usize, usize)> = rows.into_iter().map(|(_, at, row)| (at as usize, row as usize)).collect();
-        let batches: Vec<&RecordBatch> = pages.iter().map(Page::batch).collect();
-        let merged = interleave_record_batch(&batches, &places);
+        // The stable sort finds the parts that are already in order, and only merges them.
+        stretches.sort_by_key(|stretch| stretch.hash);
+        let merged = gather(&Vec::from_iter(pages.iter().map(Page::batch)), &stretches);
         merged.map(Page).map_err(|error| Failure::Permanent(format!("cannot merge a stage's pages: {error}")))
     }
 
@@ -61,6 +65,38 @@ impl Page {
         let end = self.hashes().partition_point(|&hash| u64::from(hash) < range.end);
         Page(self.0.slice(start, end.saturating_sub(start)))
     }
+}
+
+/// The rows of one page that have the same hash.
+struct Stretch {
+    hash: u32,
+    page: u32,
+    start: u32,
+    end: u32,
+}
+
+/// The rows of these `stretches` of `batches`. Long ones are copied in one piece.
+fn gather(batches: &[&RecordBatch], stretches: &[Stretch]) -> std::result::Result<RecordBatch, ArrowError> {
+    const LONG_STRETCH_ROWS: usize = 8;
+    let (schema, rows) = (batches[0].schema(), batches.iter().map(|batch| batch.num_rows()).sum());
+    let is_flat = |it: &DataType| it.is_primitive() || matches!(it, DataType::Utf8 | DataType::Boolean);
+    if rows < LONG_STRETCH_ROWS * stretches.len() || !schema.fields().iter().all(|it| is_flat(it.data_type())) {
+        let mut places = Vec::with_capacity(rows);
+        for stretch in stretches {
+            places.extend((stretch.start..stretch.end).map(|row| (stretch.page as usize, row as usize)));
+        }
+        return interleave_record_batch(batches, &places);
+    }
+    let column = |index: usize| {
+        let sources = Vec::from_iter(batches.iter().map(|batch| batch.column(index).to_data()));
+        let mut copy = MutableArrayData::new(sources.iter().collect(), false, rows);
+        stretches.iter().try_for_each(|it| copy.try_extend(it.page as usize, it.start as usize, it.end as usize))?;
+        let mut copy = make_array(copy.freeze());
+        copy.shrink_to_fit();
+        Ok(copy)
+    };
+    let columns = (0..schema.fields().len()).map(column).collect::<std::result::Result<_, ArrowError>>()?;
+    RecordBatch::try_new(schema, columns)
 }
 
 /// The hashes from `start` up to, but not including, `end`.

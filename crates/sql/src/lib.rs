@@ -4,7 +4,8 @@
 //! every node that works on the job, and compiles the query's text again into a program.
 //!
 //! Invariant: [`load`] depends only on the plan and the table versions that it pins, so every node derives the same
-//! program. The plan holds a digest by which each node checks that. Every call here blocks, needs no async runtime, and starts no thread.
+//! program. The plan holds a digest by which each node checks that. Every call here blocks, needs no async runtime, and
+//! starts no thread, though the node may lend it some.
 //!
 //! # How a query runs
 //!
@@ -83,7 +84,7 @@ pub use self::language::{
 use self::language::{Environment, Query, Syntax};
 use self::operators::ScanPath;
 use self::planning::constants::Constants;
-use self::planning::{sizing, within_keys};
+use self::planning::{joins, sizing, within_keys};
 pub use self::receipt::plan_receipt;
 pub use self::statement::{CatalogStatement, InnerQuery};
 
@@ -196,9 +197,9 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
         return continuous::plan(request, query, tables, call);
     }
     if let Some(united) = staged::with_united_aggregates(query, &request.options)? {
-        return staged::plan(request, &united, tables);
+        return staged::plan(request, &joins::optimised(united, &request.options)?, tables);
     }
-    let query = &query.clone().with_largest_total_as_input()?;
+    let query = &joins::optimised(query.clone().with_largest_total_as_input()?, &request.options)?;
     if !staged::is_needed(&query.plan, &request.options)? {
         return sizing::plan(request, query, tables);
     }
@@ -218,9 +219,9 @@ fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
     let merged = plan.planner.merges_aggregates.then(|| with_merged_aggregates(&query, &plan.options));
     let query = merged.flatten().unwrap_or(query);
     if let Some(united) = staged::with_united_aggregates(&query, &plan.options)? {
-        return Ok(united);
+        return joins::optimised(united, &plan.options);
     }
-    let query = query.with_largest_total_as_input()?;
+    let query = joins::optimised(query.with_largest_total_as_input()?, &plan.options)?;
     let is_by_key = plan.planner.has_long_lists && plan.stage_graph.is_empty();
     Ok(if is_by_key { grouped_by_key_first(&query)?.unwrap_or(query) } else { query })
 }

@@ -6,6 +6,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+from sql.fuzz import joins, windows
 from sql.fuzz.trial import run_seed
 from support import column_cache
 from support.binary import RELEASE_BUILD, Firstlight
@@ -21,6 +22,9 @@ def main() -> int:
     parser.add_argument("--unions", action="store_true", help="try the planner, with unions of unlike branches")
     parser.add_argument("--rewritten", action="store_true", help="try ordered aggregates, pivots, JSON and time zones")
     parser.add_argument("--skips", action="store_true", help="try skipping blocks by times, subqueries and joins")
+    writer = {"dest": "write_query", "action": "store_const"}
+    parser.add_argument("--joins", const=joins.query, help="try the planner, with joins of many tables", **writer)
+    parser.add_argument("--windows", const=windows.query, help="try window functions and their frames", **writer)
     parser.add_argument("--cached", action="store_true", help="give the nodes enough memory for a cache of columns")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)
@@ -35,7 +39,7 @@ def main() -> int:
         for seed in range(arguments.first, arguments.first + arguments.seeds):
             folder = Path(arguments.keep or scratch, str(seed))
             kinds = arguments.nested, arguments.unions, arguments.rewritten, arguments.skips
-            for outcome in run_seed(cluster, folder, seed, arguments.queries, *kinds):
+            for outcome in run_seed(cluster, folder, seed, arguments.queries, *kinds, arguments.write_query):
                 verdicts[outcome.verdict] += 1
                 if outcome.verdict in arguments.show:
                     print(f"seed {seed}, {outcome}", flush=True)

@@ -1,7 +1,7 @@
 """Runs one seed's queries, and judges each."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -65,10 +65,11 @@ def run_seed(
     unions: bool = False,
     rewritten: bool = False,
     skips: bool = False,
+    write_query: Callable[[Random], str] | None = None,
 ) -> Iterator[Outcome]:
     """`nested` and `unions` pick queries that test the planner. Each is sent to two nodes, which plan it afresh.
     `rewritten` picks the forms of `rewritten.py`, in a time zone that depends on the seed.
-    So does `skips`, of `skipping.py`."""
+    So does `skips`, of `skipping.py`. `write_query` takes the place of the grammar."""
     tables = write_tables(folder, seed)
     # Tables this small need a dense sample for it to matter. One seed in four leaves them with none.
     cluster.add_sampled_tables(tables, SHARES[seed % len(SHARES)], seed)
@@ -85,7 +86,9 @@ def run_seed(
             verdicts = [_judge(node.api, oracle, sql, options) for node in rng.sample(cluster.nodes, 2)]
             yield Outcome(sql=sql, options=options, **max(verdicts, key=lambda it: VERDICTS.index(it["verdict"])))
             continue
-        if rewritten or skips:
+        if write_query:
+            sql = write_query(rng)
+        elif rewritten or skips:
             sql, options = expand(rng, "skipping" if skips else "rewritten"), options | {"time_zone": zone}
         elif rng.random() < 0.3:
             sql, options = expand(rng, "estimated"), options | {"receipt": True, "every": "10ms"}

@@ -16,12 +16,13 @@ use datafusion::logical_expr::{Aggregate, Expr, Filter, Join, LogicalPlan, lit, 
 use firstlight_model::Options;
 
 use super::merged_aggregate::{Derivation, Member, merge};
-use super::shared_scan::{can_fail, has_subquery};
+use super::shared_scan::has_subquery;
 use super::size_limits::SizeLimits;
 use crate::error::Result;
 use crate::language::Query;
 use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{Operator, ScanPath, SharedInput, named_as, placeholder};
+use crate::semantics::can_fail;
 
 /// The rewritten `query`, if all its scans of large tables are under aggregates that can be merged.
 pub(crate) fn with_merged_aggregates(query: &Query, options: &Options) -> Option<Query> {

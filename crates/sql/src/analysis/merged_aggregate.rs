@@ -15,11 +15,12 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, Filter, LogicalPl
 use firstlight_compute::aggregate::Function;
 
 use super::sample_key::has_grouping_sets;
-use super::shared_scan::{can_fail, restated, scan_of_all};
+use super::shared_scan::{restated, scan_of_all};
 use crate::error::Result;
 use crate::language::by_value::aggregate_call;
 use crate::operators::lineage::Lineage;
 use crate::operators::{ScanPath, place_in};
+use crate::semantics::can_fail;
 use crate::semantics::function_of;
 
 /// An aggregate of a table's filtered rows, restated over the table's own columns.

@@ -29,7 +29,7 @@ mod merged_aggregate;
 mod proportions;
 pub(crate) mod sample_key;
 pub(crate) mod scaling;
-mod shared_scan;
+pub(crate) mod shared_scan;
 pub(crate) mod size_limits;
 pub(crate) mod split;
 pub(crate) mod union_scan;

@@ -2,6 +2,7 @@
 
 use firstlight_model::Options;
 
+use crate::operators::cardinality::row_bytes;
 use crate::operators::{Operator, ScanPath};
 
 /// The default of the `small_rows` option.
@@ -17,9 +18,6 @@ const WINDOW_BYTES: u64 = 64 << 20;
 const WINDOW_ROW_COPIES: u64 = 4;
 const WINDOW_ROW_BYTES: u64 = 192;
 
-/// A guess at the width of a variable-length value.
-const BYTES_IN_A_STRING: usize = 24;
-
 /// How much a single node may read or hold by itself. It wraps the `small_rows` option.
 #[derive(Clone, Copy)]
 pub(crate) struct SizeLimits(Option<u64>);
@@ -33,15 +31,20 @@ impl SizeLimits {
         self.0.unwrap_or(SMALL_ROWS)
     }
 
+    /// The `usual` limit on what an operator holds, or less if the `small_rows` option is very low.
+    pub(crate) fn bytes_held(self, usual: usize) -> usize {
+        usual.min(self.rows_in_stages().saturating_mul(SMALL_BYTES / SMALL_ROWS) as usize)
+    }
+
     /// Whether a multi-stage plan broadcasts this table rather than partitioning it.
     pub(crate) fn holds_in_stages(self, path: &ScanPath) -> bool {
         let rows = path.table_rows();
-        rows <= self.rows_in_stages() && rows * row_bytes(path) <= SMALL_BYTES
+        rows <= self.rows_in_stages() && rows * row_bytes(&path.schema) <= SMALL_BYTES
     }
 
     /// Whether one node can run a window function over the rows that are read of this table.
     pub(crate) fn holds_in_a_window(self, path: &ScanPath) -> bool {
-        let affordable = WINDOW_BYTES / (WINDOW_ROW_COPIES * row_bytes(path) + WINDOW_ROW_BYTES);
+        let affordable = WINDOW_BYTES / (WINDOW_ROW_COPIES * row_bytes(&path.schema) + WINDOW_ROW_BYTES);
         path.rows_in(&path.needed_blocks()) <= self.0.unwrap_or(affordable)
     }
 
@@ -51,11 +54,6 @@ impl SizeLimits {
         let rows = path.rows_in(&path.needed_blocks());
         let mut barriers = path.operators.iter().filter(|it| it.plan.inputs().len() > 1 || !it.is_row_wise());
         let is_held = !barriers.next().is_some_and(Operator::is_aggregate);
-        rows <= self.rows_in_stages() && !(is_held && rows * row_bytes(path) > SMALL_BYTES)
+        rows <= self.rows_in_stages() && !(is_held && rows * row_bytes(&path.schema) > SMALL_BYTES)
     }
-}
-
-fn row_bytes(path: &ScanPath) -> u64 {
-    let widths = path.schema.fields().iter().map(|field| field.data_type().primitive_width());
-    widths.map(|width| width.unwrap_or(BYTES_IN_A_STRING) as u64).sum()
 }

@@ -14,11 +14,12 @@ use firstlight_estimator::{InnerGroups, KeyDesign, Reason};
 
 use super::joined_tables::most_matches;
 use super::sample_key::{calls_of, has_grouping_sets};
-use super::shared_scan::{can_fail, has_subquery, restated, scan_of_all};
+use super::shared_scan::{has_subquery, restated, scan_of_all};
 use super::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::{Operator, ScanPath};
 use crate::semantics::CatalogTable;
+use crate::semantics::can_fail;
 
 /// All of a key's rows are in one page, and a self-join may pair each with every other.
 const KEY_ROWS_MAX: u64 = 1000;

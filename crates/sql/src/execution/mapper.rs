@@ -6,7 +6,6 @@ use arrow::array::{AsArray, RecordBatch};
 use firstlight_compute::{Fetch, MapOutput, Page};
 use firstlight_model::{BlockId, Chunk, Plan};
 
-use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
 use super::top_k::TopK;
@@ -14,6 +13,7 @@ use super::units::{aggregate_chunk, needs_replicates};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
+use crate::operators::scan_filter::ScanFilter;
 use crate::operators::{Grouping, Pipeline, Sink};
 
 /// The map task's part of a single-stage query.
@@ -41,6 +41,7 @@ impl Mapper {
         let live = grouping.inputs(split.mapped_schema().fields().len());
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
         let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?
+            .with_key_filters(pipeline.key_filters(Vec::new()), &split.path)
             .assigning_units(needs_replicates(&grouping, pipeline.may_repeat_rows()));
         Ok(Mapper { reader, pipeline, limit, grouping, is_nested: keys.inner_groups.is_some() })
     }

@@ -2,7 +2,7 @@
 //! [`answers`] drives the last two, for multi-stage and continuous queries too.
 //!
 //! ```text
-//! map      block -> scan_reader, scan_filter -> mapper -> page
+//! map      block -> scan_reader -> mapper -> page
 //! reduce   partition state -> reducer, top_k -> partial_result
 //! finish   partial results -> finisher (large_result, if they were spilled) -> output -> caveats
 //! ```
@@ -25,8 +25,6 @@ mod reducer;
 pub(crate) mod replication;
 pub(crate) mod sample_reader;
 pub(crate) mod sampled_scan;
-mod scan_condition;
-pub(crate) mod scan_filter;
 pub(crate) mod scan_reader;
 pub(crate) mod thinning;
 pub(crate) mod top_k;

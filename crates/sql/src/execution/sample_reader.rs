@@ -16,8 +16,8 @@ use firstlight_model::{BlockId, BlockSet, EXTREME_LEVEL, Scan, mix};
 use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, ScanBatch, UnsampledRows};
 
 use super::sampled_scan::SampledScan;
-use super::scan_filter::{BlockFilter, ScanFilter};
 use crate::error::Result;
+use crate::operators::scan_filter::{BlockFilter, ScanFilter};
 use crate::operators::{Pruner, RowBatch, ScanPath, Sink};
 
 pub(crate) struct SampleReader {

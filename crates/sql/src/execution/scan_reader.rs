@@ -14,9 +14,9 @@ use firstlight_storage::tables::Table;
 
 use super::sample_reader::{SampleReader, over_sample};
 use super::sampled_scan::sample_of;
-use super::scan_filter::{BlockFilter, ScanFilter};
 use crate::error::Result;
-use crate::operators::{Pruner, ScanPath, Sink};
+use crate::operators::scan_filter::{BlockFilter, ScanFilter};
+use crate::operators::{KeyFilter, Pruner, ScanPath, Sink};
 
 pub(crate) struct ScanReader {
     table: Arc<Table>,
@@ -58,6 +58,11 @@ impl ScanReader {
     pub(crate) fn assigning_units(mut self, is_needed: bool) -> ScanReader {
         self.sample.iter_mut().for_each(|sample| sample.assigns_units |= is_needed);
         self
+    }
+
+    /// Drops from the table's own blocks the rows that later joins would.
+    pub(crate) fn with_key_filters(self, filters: Vec<KeyFilter>, path: &ScanPath) -> ScanReader {
+        ScanReader { scan_filter: self.scan_filter.with_key_filters(filters, path), ..self }
     }
 
     /// Describes the read-ahead for `block`, covering only the columns that will be decoded.

@@ -33,7 +33,7 @@ use crate::analysis::scaling::Scaling;
 use crate::analysis::within_keys::WithinKeys;
 use crate::error::{Error, Result};
 use crate::language::Query;
-use crate::operators::{Grouping, Order, RowBatch, ScanPath, local, page_of, rows_of, with_inputs};
+use crate::operators::{Grouping, Order, RowBatch, ScanPath, local, page_of, rows_of, scan_of, with_inputs};
 
 /// Keys are evaluated in batches of about this many rows, since each batch compiles the operators again.
 const BATCH_ROWS: usize = 1 << 16;
@@ -83,12 +83,12 @@ pub(crate) fn aggregate_keys(
             (Some(path), LogicalPlan::TableScan(scan)) if path.name == parts.scan.name => {
                 let places = path.columns.iter().map(|column| parts.scan.columns.partition_point(|it| it < column));
                 let own = RowBatch::new(places.map(|place| rows.columns[place].clone()).collect(), rows.count);
-                Transformed::yes(local::scan_of(own, &scan.projected_schema)?)
+                Transformed::yes(scan_of(own, &scan.projected_schema)?)
             }
             // Rows arrive in any order, and a window breaks its ties by theirs.
             (_, LogicalPlan::Window(window)) => {
                 let (input, schema) = (local::evaluate(&window.input)?, window.input.schema());
-                let ordered = local::scan_of(Order::canonical(&[], schema)?.first(&input, usize::MAX)?, schema)?;
+                let ordered = scan_of(Order::canonical(&[], schema)?.first(&input, usize::MAX)?, schema)?;
                 Transformed::yes(with_inputs(LogicalPlan::Window(window), vec![ordered])?)
             }
             (_, other) => Transformed::no(other),

@@ -87,6 +87,13 @@ fn of_branch(branch: &Branch) -> Vec<String> {
             vec![format!("  {} and {}: {}", name(left), name(right), join.display())]
         }
         BranchSource::Window(input, window) => vec![format!("  {}: {}", name(input), window.display())],
+        BranchSource::KeyList(input, key) => {
+            vec![format!(
+                "  List {} of {}, unless there are too many",
+                key.expressions()[0].clone().unalias(),
+                name(input)
+            )]
+        }
         BranchSource::Ranks(ranks) => vec![format!("  Sort {}, and pick its percentiles", name(&ranks.input))],
         BranchSource::Sorted { ranged, .. } => vec![format!("  Sort {}", name(ranged))],
     };

@@ -7,16 +7,20 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, NullArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::{cast, not};
+use arrow::compute::not;
 use arrow::datatypes::{DataType, UInt16Type};
-use datafusion::common::{DFSchema, JoinType, NullEquality};
-use datafusion::logical_expr::{Expr, Join};
+use datafusion::common::{JoinType, NullEquality};
+use datafusion::logical_expr::{Join, LogicalPlan};
 
-use super::batch::{decode, may_be_dictionary};
+use super::batch::may_be_dictionary;
+use super::build_side::{BuildSide, keys_of};
 use super::expression::expand_dictionary;
-use super::join_index::{JoinIndex, any_null};
-use super::{Expression, RowBatch, Sink, local};
+use super::integer_keys::KeySet;
+use super::join_index::{JoinIndex, any_null, is_match};
+use super::key_filter::{KeyFilter, column_behind};
+use super::{Expression, RowBatch, Sink};
 use crate::error::{Error, Result};
+use crate::semantics::CatalogTable;
 
 /// Pairs are passed on in batches of about this many, so that a join that multiplies rows needs little memory.
 const PAIRS_IN_A_BATCH: usize = 1 << 17;
@@ -60,6 +64,7 @@ pub(super) struct BroadcastJoin {
     keys: Vec<Expression>,
     build: RowBatch,
     index: JoinIndex,
+    key_filters: Vec<KeyFilter>,
     /// The join's non-equality condition, and the columns that it reads.
     residual: Option<(Expression, Columns)>,
     output: Columns,
@@ -82,38 +87,29 @@ enum Unknown {
 }
 
 impl BroadcastJoin {
-    /// Reads and indexes the build side, given that `side` is the probe side. `live` marks the output columns that will
-    /// be read.
-    pub(super) fn new(join: &Join, side: usize, live: &[bool]) -> Result<BroadcastJoin> {
+    /// Prepares a join whose probe side is `side`. `live` marks the output columns that will be read.
+    pub(super) fn new(join: &Join, side: usize, build: BuildSide, live: &[bool]) -> Result<BroadcastJoin> {
         let kind = JoinKind::of(join, side).ok_or_else(|| Error::refusal("This join cannot be run block by block"))?;
-        let probe_is_left = side == 0;
-        let (probe_plan, build_plan) =
-            if probe_is_left { (&join.left, &join.right) } else { (&join.right, &join.left) };
-        let (left_keys, right_keys): (Vec<&Expr>, Vec<&Expr>) =
-            join.on.iter().map(|(left, right)| (left, right)).unzip();
-        let (keys, build_keys) = if probe_is_left { (left_keys, right_keys) } else { (right_keys, left_keys) };
-        let compile = |keys: Vec<&Expr>, schema: &DFSchema| {
-            keys.into_iter().map(|key| Expression::compile(key, schema)).collect::<Result<Vec<_>, _>>()
-        };
+        let (probe_is_left, probe_schema) = (side == 0, [&join.left, &join.right][side].schema());
         let by_side = |both: &[bool]| {
             let (left, right) = both.split_at(join.left.schema().fields().len());
             let (probe, build) = if probe_is_left { (left, right) } else { (right, left) };
             Columns { probe: probe.to_vec(), build: build.to_vec() }
         };
 
-        let mut build = local::evaluate(build_plan)?;
-        let build_keys = compile(build_keys, build_plan.schema())?;
-        let build_keys =
-            build_keys.iter().map(|key| Ok(decode(&key.evaluate(&build)?)?)).collect::<Result<Vec<_>>>()?;
-        let index = JoinIndex::new(&build_keys, build.count, join.null_equality == NullEquality::NullEqualsNull)?;
+        let BuildSide { rows: build, keys: build_keys, index } = build;
         let unknown = match any_null(&build_keys) {
             _ if !join.null_aware || build.count == 0 => Unknown::Never,
             Some(nulls) if nulls.null_count() > 0 => Unknown::Always,
             _ => Unknown::ForNullKeys,
         };
-        // Dictionary-encode the build side's strings, so that later operators copy and group by codes.
-        for column in build.columns.iter_mut().filter(|column| column.data_type() == &DataType::Utf8) {
-            *column = cast(column, &DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8)))?;
+        let drops_unmatched =
+            matches!(kind, JoinKind::Inner | JoinKind::Semi) && join.null_equality == NullEquality::NullEqualsNothing;
+        let mut key_filters = Vec::new();
+        if drops_unmatched && !is_whole_table([&join.right, &join.left][side]) {
+            key_filters.extend(keys_of(join, side).zip(&build_keys).filter_map(|(key, values)| {
+                Some(KeyFilter { column: column_behind(key, probe_schema)?, keys: Arc::new(KeySet::of(values)?) })
+            }));
         }
 
         let residual = join.filter.as_ref().map(|filter| {
@@ -124,10 +120,21 @@ impl BroadcastJoin {
         });
         let output = match kind {
             JoinKind::Inner | JoinKind::Outer => by_side(live),
-            _ => Columns { probe: live[..probe_plan.schema().fields().len()].to_vec(), build: Vec::new() },
+            _ => Columns { probe: live[..probe_schema.fields().len()].to_vec(), build: Vec::new() },
         };
-        let keys = compile(keys, probe_plan.schema())?;
-        Ok(BroadcastJoin { kind, probe_is_left, keys, build, index, residual: residual.transpose()?, output, unknown })
+        let keys = keys_of(join, side).map(|key| Expression::compile(key, probe_schema)).collect::<Result<_, _>>()?;
+        let residual = residual.transpose()?;
+        Ok(BroadcastJoin { kind, probe_is_left, keys, build, index, key_filters, residual, output, unknown })
+    }
+
+    /// The filters on the probe side's columns: the join's own, and those of the `later` ones that are on such columns.
+    pub(super) fn key_filters(&self, later: Vec<KeyFilter>) -> Vec<KeyFilter> {
+        let first = if self.probe_is_left { 0 } else { self.output.build.len() };
+        let on_probe_side = later.into_iter().filter_map(|filter| {
+            let column = filter.column.checked_sub(first).filter(|&column| column < self.output.probe.len())?;
+            Some(KeyFilter { column, ..filter })
+        });
+        self.key_filters.iter().cloned().chain(on_probe_side).collect()
     }
 
     /// The most times that a probe row may come out.
@@ -154,7 +161,7 @@ impl BroadcastJoin {
         if self.kind == JoinKind::Inner {
             return Ok(());
         }
-        let found = self.three_valued(matched.into(), &keys);
+        let found = self.three_valued(matched, &keys);
         let mut rows = rows.keep(&self.output.probe);
         match self.kind {
             JoinKind::Semi => sink(rows.filter(&found)?),
@@ -210,31 +217,41 @@ impl BroadcastJoin {
     }
 
     /// Returns which probe rows have a match. For inner and outer joins, the matching pairs also go to `sink`.
-    fn pair_up(&self, rows: &RowBatch, buckets: &[u32], sink: Sink<'_>) -> Result<Vec<bool>> {
+    fn pair_up(&self, rows: &RowBatch, buckets: &[u32], sink: Sink<'_>) -> Result<BooleanBuffer> {
         let yields_pairs = matches!(self.kind, JoinKind::Inner | JoinKind::Outer);
-        if !yields_pairs && self.residual.is_none() {
-            return Ok(buckets.iter().map(|&bucket| !self.index.rows_in(bucket).is_empty()).collect());
-        }
-        let mut matched = vec![false; rows.count];
-        let mut next = 0;
-        while next < rows.count {
-            let mut pairs = Pairs { probe: Vec::with_capacity(rows.count), build: Vec::with_capacity(rows.count) };
-            while next < rows.count && pairs.probe.len() < PAIRS_IN_A_BATCH {
-                for &partner in self.index.rows_in(buckets[next]) {
-                    pairs.probe.push(next as u32);
-                    pairs.build.push(partner);
-                }
-                next += 1;
-            }
+        let (mut matched, mut next) = (vec![false; if self.residual.is_some() { rows.count } else { 0 }], 0);
+        while next < rows.count && (yields_pairs || self.residual.is_some()) {
+            let mut pairs = self.next_pairs(buckets, &mut next);
             if let Some((condition, read)) = &self.residual {
-                pairs.retain(&condition.test(&self.gather(rows, &pairs, read)?)?);
+                pairs.retain(&condition.passes(&self.gather(rows, &pairs, read)?)?);
+                pairs.probe.iter().for_each(|&row| matched[row as usize] = true);
             }
-            pairs.probe.iter().for_each(|&row| matched[row as usize] = true);
             if yields_pairs {
                 sink(self.gather(rows, &pairs, &self.output)?)?;
             }
         }
-        Ok(matched)
+        Ok(match self.residual {
+            Some(_) => matched.into(),
+            None => BooleanBuffer::collect_bool(buckets.len(), |row| is_match(buckets[row])),
+        })
+    }
+
+    /// A batch of the pairs with equal keys, from probe row `next` on, which it advances.
+    fn next_pairs(&self, buckets: &[u32], next: &mut usize) -> Pairs {
+        if self.index.most_matches() <= 1 {
+            *next = buckets.len();
+            let [probe, build] = self.index.first_matches(buckets);
+            return Pairs { probe, build };
+        }
+        let mut pairs = Pairs { probe: Vec::with_capacity(buckets.len()), build: Vec::with_capacity(buckets.len()) };
+        while *next < buckets.len() && pairs.probe.len() < PAIRS_IN_A_BATCH {
+            for &partner in self.index.rows_in(buckets[*next]) {
+                pairs.probe.push(*next as u32);
+                pairs.build.push(partner);
+            }
+            *next += 1;
+        }
+        pairs
     }
 
     fn gather(&self, rows: &RowBatch, pairs: &Pairs, columns: &Columns) -> Result<RowBatch> {
@@ -269,10 +286,17 @@ struct Pairs {
 }
 
 impl Pairs {
-    fn retain(&mut self, passed: &BooleanArray) {
+    fn retain(&mut self, passed: &BooleanBuffer) {
         for side in [&mut self.probe, &mut self.build] {
-            let mut outcomes = passed.iter();
-            side.retain(|_| outcomes.next() == Some(Some(true)));
+            *side = passed.set_indices().map(|pair| side[pair]).collect();
         }
+    }
+}
+
+/// Whether `plan` has every row of a table. A dimension with no filter lacks few of the keys that are looked up in it.
+fn is_whole_table(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => is_whole_table(plan.inputs()[0]),
+        _ => CatalogTable::of(plan).is_some(),
     }
 }

@@ -69,6 +69,13 @@ struct Mean {
     unit: f64,
 }
 
+/// The mean of `count` decimals, of which `unit` make 1.
+pub(super) fn mean(sum: i256, count: i64, unit: f64) -> Option<f64> {
+    let (low, high) = sum.to_parts();
+    let sum = sum.to_i128().map_or_else(|| high as f64 * 2_f64.powi(128) + low as f64, |sum| sum as f64);
+    (count > 0).then(|| sum / (unit * count as f64))
+}
+
 impl Accumulator for Mean {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         for value in values[0].as_primitive::<Decimal128Type>().iter().flatten() {
@@ -89,9 +96,7 @@ impl Accumulator for Mean {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let (low, high) = self.sum.to_parts();
-        let sum = self.sum.to_i128().map_or_else(|| high as f64 * 2_f64.powi(128) + low as f64, |sum| sum as f64);
-        Ok(ScalarValue::Float64((self.count > 0).then(|| sum / (self.unit * self.count as f64))))
+        Ok(ScalarValue::Float64(mean(self.sum, self.count, self.unit)))
     }
 
     fn size(&self) -> usize {

@@ -1,69 +1,101 @@
 //! The hash table of a join, which maps a key to the build side's rows that have it.
 //!
-//! Invariant: rows with equal keys form a *bucket*, in their input order. Bucket 0 is empty, and stands for every key
-//! that matches nothing.
+//! Invariant: rows with equal keys form a *bucket*, in their input order. Buckets are numbered in the order of their first
+//! rows. Bucket 0 is empty, and stands for every key that matches nothing.
 
-use std::hash::Hash;
+use std::hash::BuildHasher;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::NullBuffer;
-use arrow::compute::{cast, take};
-use arrow::datatypes::{DataType, Int64Type, UInt32Type};
-use arrow::row::{RowConverter, SortField};
+use arrow::compute::take;
+use arrow::datatypes::UInt32Type;
+use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::HashMap;
+use datafusion::common::hash_utils::RandomState;
 use firstlight_compute::budget;
+use hashbrown::HashTable;
 
 use super::batch::decode;
+use super::integer_keys::IntegerKeys;
 use crate::error::Result;
 
 const NO_MATCH: u32 = 0;
 
-/// How many distinct keys are inserted between checks of the task's budget.
-const KEYS_IN_A_STEP: usize = 1 << 16;
+/// How many rows are inserted between checks of the task's budget.
+const ROWS_IN_A_STEP: usize = 1 << 16;
+
+/// Codes index an array if it has no more slots than this, or than so many for each row.
+const DIRECT_SLOTS: u64 = 1 << 17;
+const DIRECT_SLOTS_PER_ROW: u64 = 8;
+
+/// A hash table starts with room for every row, up to so many. More rows may well have few keys.
+const INITIAL_KEYS_MAX: usize = 1 << 19;
 
 pub(super) struct JoinIndex {
     buckets: Buckets,
     /// Bucket `b` has the rows `members[starts[b]..starts[b + 1]]`, as in a compressed sparse row matrix.
     starts: Vec<u32>,
     members: Vec<u32>,
+    most_matches: u32,
 }
 
 /// Maps a key to its bucket's number.
 enum Buckets {
-    /// With no keys, every row matches every row.
-    One,
-    Integers(HashMap<i64, u32>),
-    Encoded(RowConverter, HashMap<Box<[u8]>, u32>),
+    Direct(IntegerKeys, Vec<u32>),
+    Hashed(IntegerKeys, HashMap<u64, u32>),
+    /// Keys of any type, in Arrow's row format. An entry has its bucket's first row, and then the bucket's number.
+    Encoded(RowConverter, Rows, HashTable<(u32, u32)>),
 }
 
 impl JoinIndex {
-    /// Indexes `count` rows by their decoded `keys`.
+    /// Indexes `count` rows by their decoded `keys`. With no keys, every row matches every row.
     pub(super) fn new(keys: &[ArrayRef], count: usize, nulls_match: bool) -> Result<JoinIndex> {
-        let (buckets, bucket_of_row) = match keys {
-            [] => (Buckets::One, vec![1; count]),
-            [key] if key.data_type().is_signed_integer() && !nulls_match => {
-                let (table, numbers) = number(cast(key, &DataType::Int64)?.as_primitive::<Int64Type>().iter());
-                (Buckets::Integers(table), numbers)
+        let nulls = any_null(keys).filter(|nulls| nulls.null_count() > 0);
+        let integers = if nulls_match && nulls.is_some() { None } else { IntegerKeys::spanning(keys) };
+        let (nulls, room) = (nulls.filter(|_| !nulls_match), count.min(INITIAL_KEYS_MAX));
+        let (bucket_of_row, buckets) = match integers {
+            Some(integers) if integers.span() <= DIRECT_SLOTS.max(DIRECT_SLOTS_PER_ROW * count as u64) => {
+                let (codes, mut slots) = (integers.codes(keys, count)?, vec![NO_MATCH; integers.span() as usize]);
+                let insert = |row: usize, next| match &mut slots[codes[row] as usize] {
+                    vacant @ &mut NO_MATCH => {
+                        *vacant = next;
+                        next
+                    }
+                    bucket => *bucket,
+                };
+                (number(count, nulls, insert)?, Buckets::Direct(integers, slots))
             }
-            _ => {
+            Some(integers) => {
+                let (codes, mut table) = (integers.codes(keys, count)?, HashMap::with_capacity(room));
+                let insert = |row: usize, next| *table.entry(codes[row]).or_insert(next);
+                (number(count, nulls, insert)?, Buckets::Hashed(integers, table))
+            }
+            None => {
                 let converter =
                     RowConverter::new(keys.iter().map(|key| SortField::new(key.data_type().clone())).collect())?;
-                let nulls = any_null(keys).filter(|_| !nulls_match);
-                let encoded = converter.convert_columns(keys)?;
-                let can_match = |row: usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-                let (table, numbers) =
-                    number((0..count).map(|row| can_match(row).then(|| encoded.row(row).data().into())));
-                (Buckets::Encoded(converter, table), numbers)
+                let (encoded, mut table) = (converter.convert_columns(keys)?, HashTable::with_capacity(room));
+                let key_of = |entry: &(u32, u32)| encoded.row(entry.0 as usize).data();
+                let insert = |row: usize, next| {
+                    let key = encoded.row(row).data();
+                    let entry = table.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
+                    entry.or_insert((row as u32, next)).get().1
+                };
+                (number(count, nulls, insert)?, Buckets::Encoded(converter, encoded, table))
             }
         };
 
-        let mut members: Vec<u32> = (0..count as u32).filter(|&row| bucket_of_row[row as usize] != NO_MATCH).collect();
-        members.sort_by_key(|&row| bucket_of_row[row as usize]);
-        // Count each bucket's rows, and turn the counts into offsets by a prefix sum.
-        let mut starts = vec![0; 2 + bucket_of_row.iter().copied().max().unwrap_or(0).max(1) as usize];
-        members.iter().for_each(|&row| starts[bucket_of_row[row as usize] as usize + 1] += 1);
+        // A counting sort, from the last row, leaves each bucket's offset at its first member.
+        let matchable = || bucket_of_row.iter().enumerate().filter(|(_, bucket)| **bucket != NO_MATCH);
+        let mut starts = vec![0; 2 + bucket_of_row.iter().copied().max().unwrap_or(0) as usize];
+        matchable().for_each(|(_, &bucket)| starts[bucket as usize] += 1);
+        let most_matches = starts.iter().copied().max().unwrap_or(0);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
-        Ok(JoinIndex { buckets, starts, members })
+        let mut members = vec![0; starts[starts.len() - 1] as usize];
+        for (row, &bucket) in matchable().rev() {
+            starts[bucket as usize] -= 1;
+            members[starts[bucket as usize] as usize] = row as u32;
+        }
+        Ok(JoinIndex { buckets, starts, members, most_matches })
     }
 
     /// The bucket that each of `count` probe rows matches.
@@ -79,14 +111,17 @@ impl JoinIndex {
             return Ok(of_row.as_primitive::<UInt32Type>().values().to_vec());
         }
         Ok(match &self.buckets {
-            Buckets::One => vec![1; count],
-            Buckets::Integers(table) => {
-                let bucket = |key: Option<i64>| key.and_then(|key| table.get(&key).copied()).unwrap_or(NO_MATCH);
-                cast(&keys[0], &DataType::Int64)?.as_primitive::<Int64Type>().iter().map(bucket).collect()
+            Buckets::Direct(integers, slots) => {
+                let bucket = |&code: &u64| *slots.get(code as usize).unwrap_or(&NO_MATCH);
+                integers.codes(keys, count)?.iter().map(bucket).collect()
             }
-            Buckets::Encoded(converter, table) => {
+            Buckets::Hashed(integers, table) => {
+                integers.codes(keys, count)?.iter().map(|code| *table.get(code).unwrap_or(&NO_MATCH)).collect()
+            }
+            Buckets::Encoded(converter, own, table) => {
                 let encoded = converter.convert_columns(&keys.iter().map(decode).collect::<Result<Vec<_>, _>>()?)?;
-                encoded.iter().map(|key| table.get(key.data()).copied().unwrap_or(NO_MATCH)).collect()
+                let find = |key: &[u8]| table.find(hash(key), |entry| own.row(entry.0 as usize).data() == key).copied();
+                encoded.iter().map(|key| find(key.data()).map_or(NO_MATCH, |entry| entry.1)).collect()
             }
         })
     }
@@ -99,12 +134,31 @@ impl JoinIndex {
 
     /// The most rows that any key has.
     pub(super) fn most_matches(&self) -> u32 {
-        self.starts.windows(2).map(|bucket| bucket[1] - bucket[0]).max().unwrap_or(0)
+        self.most_matches
     }
 
     pub(super) fn rows_in(&self, bucket: u32) -> &[u32] {
         &self.members[self.starts[bucket as usize] as usize..self.starts[bucket as usize + 1] as usize]
     }
+
+    /// The places in `buckets` that have a match, and the first match of each.
+    pub(super) fn first_matches(&self, buckets: &[u32]) -> [Vec<u32>; 2] {
+        // Writing every place and advancing past only some has no branch to mispredict.
+        let (mut places, mut count) = (vec![0; buckets.len()], 0);
+        for (&bucket, place) in buckets.iter().zip(0..) {
+            places[count] = place;
+            count += usize::from(bucket != NO_MATCH);
+        }
+        places.truncate(count);
+        let first = |&place: &u32| self.members[self.starts[buckets[place as usize] as usize] as usize];
+        let partners = places.iter().map(first).collect();
+        [places, partners]
+    }
+}
+
+/// Whether a bucket that [`JoinIndex::look_up`] gave has any row.
+pub(super) fn is_match(bucket: u32) -> bool {
+    bucket != NO_MATCH
 }
 
 /// A validity mask in which a row is null if any of its keys is NULL.
@@ -112,17 +166,20 @@ pub(crate) fn any_null(keys: &[ArrayRef]) -> Option<NullBuffer> {
     keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref()))
 }
 
-/// Numbers the distinct keys from 1. Returns that mapping and each row's number, which is [`NO_MATCH`] for `None`.
-fn number<K: Eq + Hash>(keys: impl Iterator<Item = Option<K>>) -> (HashMap<K, u32>, Vec<u32>) {
-    let (mut table, mut checked_at) = (HashMap::new(), 0);
-    let mut bucket = |key| {
-        if table.len() % KEYS_IN_A_STEP == KEYS_IN_A_STEP - 1 && table.len() != checked_at {
-            checked_at = table.len();
-            budget::check_or_unwind();
+fn hash(key: &[u8]) -> u64 {
+    RandomState::default().hash_one(key)
+}
+
+/// Each row's bucket, which is [`NO_MATCH`] for the `nulls`. `insert` gives a row's, using the next number for a new key.
+fn number(count: usize, nulls: Option<NullBuffer>, mut insert: impl FnMut(usize, u32) -> u32) -> Result<Vec<u32>> {
+    let (mut buckets, mut next) = (Vec::with_capacity(count), 1);
+    for row in 0..count {
+        if row % ROWS_IN_A_STEP == ROWS_IN_A_STEP - 1 {
+            budget::check()?;
         }
-        let next = table.len() as u32 + 1;
-        *table.entry(key).or_insert(next)
-    };
-    let numbers = keys.map(|key| key.map_or(NO_MATCH, &mut bucket)).collect();
-    (table, numbers)
+        let bucket = if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) { NO_MATCH } else { insert(row, next) };
+        next += u32::from(bucket == next);
+        buckets.push(bucket);
+    }
+    Ok(buckets)
 }

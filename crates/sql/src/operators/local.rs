@@ -2,49 +2,54 @@
 //!
 //! Invariant: all of this happens in one node's memory, so what it collects is bounded by [`MAX_BYTES`].
 
-use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::new_null_array;
-use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, DFSchemaRef, DataFusionError, ScalarValue};
+use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableScanBuilder, TableSource};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use firstlight_compute::{HashRange, Page, budget};
 
+use super::cardinality::Cardinality;
+use super::in_memory::{rows_in, scan_of};
 use super::limits::MAX_BYTES;
-use super::{Grouping, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput, Sink, delegate};
+use super::scan_filter::ScanFilter;
+use super::{
+    BlockScan, Grouping, Morsel, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput, Sink,
+    WindowKernels, delegate,
+};
 use crate::error::{Error, Result};
 
-/// A table source that holds decoded rows.
-pub(crate) struct InMemoryRows(pub RowBatch);
+/// Rows that are already in memory are passed on in morsels of this many.
+const ROWS_IN_A_MORSEL: usize = 1 << 16;
 
-impl TableSource for InMemoryRows {
-    fn schema(&self) -> SchemaRef {
-        Arc::new(Schema::empty())
-    }
-}
+/// An aggregate merges its state once it has the pages of this many more morsels, in ranges of about so many groups.
+const MORSELS_IN_A_MERGE: usize = 32;
+const GROUPS_IN_A_MERGE: usize = 1 << 15;
 
-/// A plan that gives these decoded `rows`, without what they carry.
-pub(crate) fn scan_of(rows: RowBatch, schema: &DFSchemaRef) -> Result<LogicalPlan> {
-    let source = Arc::new(InMemoryRows(RowBatch::new(rows.columns, rows.count)));
-    let scan = TableScanBuilder::new("rows", source).build()?;
-    Ok(LogicalPlan::TableScan(TableScan { projected_schema: schema.clone(), ..scan }))
-}
+type Morsels = Box<dyn Iterator<Item = Morsel<'static>> + Send>;
 
-/// Evaluates `plan`, and returns all its rows, decoded.
+/// Evaluates `plan`, and returns all its rows, decoded. The node's other threads help, if they are free.
 pub(crate) fn evaluate(plan: &LogicalPlan) -> Result<RowBatch> {
-    collect(plan.schema(), |sink| stream(plan, sink))
+    let held_bytes = AtomicUsize::new(0);
+    let batches = budget::in_parallel(morsels(plan)?, move |morsel| batches_of(morsel, &held_bytes))?.concat();
+    Ok(RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(plan.schema())))
 }
 
 /// Collects the batches from `produce` into one, failing if they exceed [`MAX_BYTES`].
 pub(crate) fn collect(schema: &DFSchema, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<RowBatch> {
-    let (mut batches, mut bytes) = (Vec::new(), 0);
+    Ok(RowBatch::concat(&batches_of(produce, &AtomicUsize::new(0))?)?.unwrap_or_else(|| RowBatch::empty(schema)))
+}
+
+fn batches_of(produce: impl FnOnce(Sink<'_>) -> Result<()>, held_bytes: &AtomicUsize) -> Result<Vec<RowBatch>> {
+    let mut batches = Vec::new();
     produce(&mut |rows| {
         let rows = rows.decoded()?;
-        bytes += rows.bytes();
+        let bytes = rows.copied_bytes();
         batches.push(rows);
-        if bytes > MAX_BYTES {
+        if held_bytes.fetch_add(bytes, Relaxed) + bytes > MAX_BYTES {
             return Err(Error::refusal(format!(
                 "A table or subquery that must be held whole takes over {} GiB; filter or aggregate it first",
                 MAX_BYTES >> 30
@@ -52,44 +57,102 @@ pub(crate) fn collect(schema: &DFSchema, produce: impl FnOnce(Sink<'_>) -> Resul
         }
         Ok(())
     })?;
-    Ok(RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(schema)))
+    Ok(batches)
 }
 
-/// Sends `sink` the rows of `plan`. Filters and projections are pipelined, so their input is never held whole.
+/// Sends `sink` the rows of `plan`. Row-wise operators are pipelined, so their input is never held whole.
 pub(crate) fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
-    let mut operators = Vec::new();
-    let mut source = plan;
-    while let operator = (Operator { plan: source.clone(), side: 0 })
-        && operator.is_row_wise()
-        // Joins go to DataFusion, which picks the smaller side to build on. That is not known here.
-        && !matches!(source, LogicalPlan::Join(_))
-    {
-        operators.insert(0, operator);
-        source = source.inputs()[0];
-    }
-    let pipeline = Pipeline::new(&operators)?;
-    let sink: Sink<'_> = &mut |rows| pipeline.run(rows, sink);
+    morsels(plan)?.try_for_each(|morsel| morsel(sink))
+}
 
-    if let Some(path) = ScanPath::from_scan(source, operators) {
-        let read =
-            |block| path.table.read(block, &path.columns)?.batches.into_iter().try_for_each(|batch| sink(batch.into()));
-        return path.table.reading_ahead(path.blocks_to_read(), &path.columns).try_for_each(read);
+/// Evaluates all of `plan` but its last pipeline, which is left to the morsels.
+fn morsels(plan: &LogicalPlan) -> Result<Morsels> {
+    let (mut operators, mut source) = (Vec::new(), plan);
+    while let Some(operator) = pipelined(source) {
+        source = source.inputs()[operator.side];
+        operators.insert(0, operator);
     }
-    match source {
-        LogicalPlan::TableScan(scan) if let Some(InMemoryRows(rows)) = (&*scan.source as &dyn Any).downcast_ref() => {
-            sink(rows.clone())
+    let all_columns = vec![true; plan.schema().fields().len()];
+    let Some(path) = ScanPath::from_scan(source, operators.clone()) else {
+        return Ok(through(Pipeline::feeding(&operators, all_columns)?, morsels_of_source(source)?));
+    };
+    let pipeline = Pipeline::feeding(ScanFilter::operators_after(&path), all_columns)?;
+    let scan = Arc::new(BlockScan::new(&path, &pipeline.inputs, pipeline.key_filters(Vec::new()))?);
+    let blocks = path.table.reading_ahead(path.blocks_to_read(), &path.columns).map(move |block| -> Morsel<'static> {
+        let scan = scan.clone();
+        Box::new(move |sink| scan.read(block, sink))
+    });
+    Ok(through(pipeline, Box::new(blocks)))
+}
+
+/// `node` as a row-wise operator, if it is one. A join is probed by its larger side, where it can be by either. One with no
+/// keys is left to DataFusion, which sizes its batches of pairs by their bytes.
+fn pipelined(node: &LogicalPlan) -> Option<Operator> {
+    if matches!(node, LogicalPlan::Join(join) if join.on.is_empty()) {
+        return None;
+    }
+    let sides = (0..node.inputs().len().min(2)).map(|side| Operator { plan: node.clone(), side });
+    let rows = |operator: &Operator| Cardinality::of(operator.input()).rows;
+    sides.filter(Operator::is_row_wise).reduce(|left, right| if rows(&right) > rows(&left) { right } else { left })
+}
+
+fn through(pipeline: Pipeline, morsels: Morsels) -> Morsels {
+    let pipeline = Arc::new(pipeline);
+    Box::new(morsels.map(move |morsel| -> Morsel<'static> {
+        let pipeline = pipeline.clone();
+        Box::new(move |sink| morsel(&mut |rows| pipeline.run(rows, sink)))
+    }))
+}
+
+/// The output of a node that is neither row-wise nor a table's scan.
+fn morsels_of_source(source: &LogicalPlan) -> Result<Morsels> {
+    let inputs = Vec::from_iter(source.inputs().into_iter().cloned()).into_iter();
+    let evaluated = || budget::in_parallel(inputs.clone(), |input| evaluate(&input));
+    let batches = match source {
+        _ if let Some(rows) = rows_in(source) => vec![rows.clone()],
+        LogicalPlan::Union(_) => {
+            let branches = budget::in_parallel(inputs, |branch| morsels(&branch))?;
+            let none: Morsels = Box::new(std::iter::empty());
+            // Unlike `flatten`, `chain` knows its length, by which helpers are called.
+            return Ok(branches.into_iter().fold(none, |all, branch| Box::new(all.chain(branch))));
         }
-        LogicalPlan::Union(union) => union.inputs.iter().try_for_each(|input| stream(input, sink)),
-        LogicalPlan::Aggregate(node) => {
-            let (grouping, mut pages) = (Grouping::new(node, false)?, Vec::new());
-            stream(&node.input, &mut |rows| grouping.fold(&mut pages, &rows))?;
-            sink(grouping.finalize(&pages)?)
-        }
+        LogicalPlan::Aggregate(node) => aggregate(node)?,
         LogicalPlan::Join(_) => {
-            delegate::stream(source, source.inputs().into_iter().map(evaluate).collect::<Result<_>>()?, sink)
+            let (join, sides) = (source.clone(), evaluated()?);
+            let morsel: Morsel<'static> = Box::new(move |sink| delegate::stream(&join, sides, sink));
+            return Ok(Box::new(std::iter::once(morsel)));
         }
-        _ => sink(apply(source, source.inputs().into_iter().map(evaluate).collect::<Result<_>>()?)?),
+        _ => vec![apply(source, evaluated()?)?],
+    };
+    let pieces = batches.iter().flat_map(|rows| {
+        (0..rows.count).step_by(ROWS_IN_A_MORSEL).map(move |start| rows.slice(start, ROWS_IN_A_MORSEL))
+    });
+    Ok(Box::new(Vec::from_iter(pieces).into_iter().map(|rows| -> Morsel<'static> { Box::new(|sink| sink(rows)) })))
+}
+
+/// An aggregate's groups, in the order of their hashes.
+fn aggregate(node: &Aggregate) -> Result<Vec<RowBatch>> {
+    let (grouping, mut morsels, mut state) = (Arc::new(Grouping::new(node, false)?), morsels(&node.input)?, Vec::new());
+    while let some = Vec::from_iter(morsels.by_ref().take(MORSELS_IN_A_MERGE))
+        && !some.is_empty()
+    {
+        let [for_morsels, for_merges] = [grouping.clone(), grouping.clone()];
+        let added = budget::in_parallel(some.into_iter(), move |morsel| {
+            let mut pages = Vec::new();
+            morsel(&mut |rows| for_morsels.fold(&mut pages, &rows)).map(|()| pages)
+        })?;
+        let pages: Vec<Page> = state.into_iter().chain(added.into_iter().flatten()).collect();
+        let ranges = pages.iter().map(Page::rows).sum::<usize>().div_ceil(GROUPS_IN_A_MERGE) as u32;
+        state = budget::in_parallel(0..ranges, move |range| {
+            let pages = pages.iter().map(|page| page.within(HashRange::of(range, ranges)));
+            budget::check()?;
+            for_merges.aggregation.combine(&Vec::from_iter(pages.filter(|page| page.rows() > 0)))
+        })?;
     }
+    if state.is_empty() {
+        return Ok(vec![grouping.finalize(&[])?]);
+    }
+    budget::in_parallel(state.into_iter(), move |page| grouping.evaluate(&page))
 }
 
 /// Runs one node on inputs that are already in memory.
@@ -110,6 +173,7 @@ pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatc
         (_, [input]) if let Some(shared) = SharedInput::of(plan) => {
             evaluate(&shared.body_over(&scan_of(input.clone(), shared.input.schema())?)?)
         }
+        (_, [input]) if let Some(window) = WindowKernels::of(plan) => window.run(input, None),
         (LogicalPlan::Union(_), _) => {
             // One branch may carry intervals. The rows of the others get NULLs in their place.
             let carried = inputs.iter().map(|it| &it.carried).max_by_key(|it| it.len()).cloned().unwrap_or_default();

@@ -1,4 +1,4 @@
-//! Physical operators: each runs one node of a logical plan, on the calling thread.
+//! Physical operators: each runs one node of a logical plan.
 //!
 //! Operators push a [`RowBatch`] at a time into a [`Sink`]. A [`Pipeline`] fuses filters, projections and broadcast
 //! joins, a [`Grouping`] aggregates, and [`local`] evaluates a whole small plan on one node.
@@ -7,16 +7,22 @@
 //! memory, thread timing or a random seed, which is why whole plans are not handed to DataFusion's executor.
 
 mod batch;
+mod block_scan;
 mod bounds_proof;
 mod broadcast_join;
+mod build_side;
 mod byte_order;
+pub(crate) mod cardinality;
 mod choice;
 mod delegate;
 mod embedded;
 mod exact_window;
 mod expression;
 mod grouping;
+mod in_memory;
+mod integer_keys;
 mod join_index;
+mod key_filter;
 pub(crate) mod limits;
 pub(crate) mod lineage;
 pub(crate) mod local;
@@ -27,12 +33,15 @@ mod order;
 mod partitioned_join;
 mod pipeline;
 mod pruning;
+mod scan_condition;
+pub(crate) mod scan_filter;
 mod scan_path;
 mod shared_input;
 mod sizes;
 mod sliding;
 pub(crate) mod sorter;
-mod streamed_window;
+mod sorting;
+mod window;
 
 use std::sync::Arc;
 
@@ -41,10 +50,14 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Projection};
 
 pub(super) use self::batch::{RowBatch, page_of, rows_of};
+pub(super) use self::block_scan::BlockScan;
 pub(super) use self::bounds_proof::BoundsProof;
+pub(super) use self::build_side::keys_of;
 pub(super) use self::expression::{Expression, is_comparison};
 pub(super) use self::grouping::{Grouping, place_in};
+pub(super) use self::in_memory::scan_of;
 pub(super) use self::join_index::any_null;
+pub(super) use self::key_filter::KeyFilter;
 pub(super) use self::metered::is_cheap_call;
 pub(super) use self::monotone::Monotone;
 pub(super) use self::order::{Order, RowLimit};
@@ -54,11 +67,14 @@ pub(super) use self::pruning::Pruner;
 pub(super) use self::scan_path::ScanPath;
 pub(super) use self::shared_input::SharedInput;
 pub(super) use self::sizes::reserve;
-pub(super) use self::streamed_window::StreamedWindow;
+pub(super) use self::window::{StreamedWindow, WindowKernels};
 use crate::error::Result;
 
 /// The consumer of an operator's output, which is called once for each batch.
 pub(super) type Sink<'a> = &'a mut dyn FnMut(RowBatch) -> Result<()>;
+
+/// A small unit of work, which sends its rows to a sink.
+pub(super) type Morsel<'a> = Box<dyn FnOnce(Sink<'_>) -> Result<()> + Send + 'a>;
 
 /// A projection that only gives the columns of `input` the names in `schema`, as a union does to each of its branches.
 pub(super) fn renaming(input: LogicalPlan, schema: &DFSchemaRef) -> Result<LogicalPlan> {

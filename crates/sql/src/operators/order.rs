@@ -2,20 +2,19 @@
 //!
 //! Invariant: sorting is stable, so ties never leave the order to chance.
 
-use std::cell::Cell;
-
 use arrow::array::{Array, Scalar, UInt32Array};
 use arrow::compute::kernels::cmp::{gt, lt};
 use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
-use firstlight_compute::budget;
 
+use super::sorting::{Sorting, checking};
 use super::{Expression, RowBatch};
 use crate::error::{Error, Result};
 use crate::semantics::floats::{comparable, has_floats};
 
 /// The compiled keys of a sort.
+#[derive(Clone)]
 pub(crate) struct Order(Vec<(Expression, SortOptions)>);
 
 impl Order {
@@ -59,24 +58,17 @@ impl Order {
 
     /// The first `most` of `rows`, in order.
     pub(crate) fn first(&self, rows: &RowBatch, most: usize) -> Result<RowBatch> {
-        let comparator = LexicographicalComparator::try_new(&self.keys(rows)?)?;
-        let comparisons = Cell::new(0_u16);
-        let compare = |a: &u32, b: &u32| {
-            // Check for cancellation every 65,536 comparisons. A comparator cannot return an error, so the check
-            // unwinds.
-            if comparisons.replace(comparisons.get().wrapping_add(1)) == u16::MAX {
-                budget::check_or_unwind();
-            }
-            comparator.compare(*a as usize, *b as usize).then(a.cmp(b))
-        };
-
-        let mut indices: Vec<u32> = (0..rows.count as u32).collect();
-        if most < indices.len() {
-            indices.select_nth_unstable_by(most, compare);
-            indices.truncate(most);
+        let (keys, mut chosen) = (self.keys(rows)?, Vec::from_iter(0..rows.count as u32));
+        if most < chosen.len() {
+            let comparator = LexicographicalComparator::try_new(&keys)?;
+            let compare = |a: &u32, b: &u32| comparator.compare(*a as usize, *b as usize).then(a.cmp(b));
+            chosen.select_nth_unstable_by(most, checking(compare));
+            chosen.truncate(most);
+            chosen.sort_unstable();
         }
-        indices.sort_unstable_by(compare);
-        let first = rows.take(&UInt32Array::from(indices))?;
+        let mut sorting = Sorting::new(chosen);
+        sorting.refine(&keys)?;
+        let first = rows.take(&UInt32Array::from(sorting.rows))?;
         Ok(if first.count < rows.count { first.unshared()? } else { first })
     }
 }

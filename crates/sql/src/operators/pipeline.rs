@@ -9,7 +9,9 @@ use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::budget;
 
 use super::broadcast_join::BroadcastJoin;
-use super::{Expression, Operator, RowBatch, Sink};
+use super::build_side::BuildSide;
+use super::key_filter::{KeyFilter, column_behind};
+use super::{Expression, Operator, RowBatch, Sink, local};
 use crate::error::Result;
 
 pub(crate) struct Pipeline {
@@ -19,8 +21,12 @@ pub(crate) struct Pipeline {
 }
 
 enum PipelineStep {
-    Filter { condition: Expression, live: Vec<bool> },
-    Project(Vec<Option<Expression>>),
+    Filter {
+        condition: Expression,
+        live: Vec<bool>,
+    },
+    /// The live columns, and for each column the input that it only passes on, if any.
+    Project(Vec<Option<Expression>>, Vec<Option<usize>>),
     Join(Box<BroadcastJoin>),
 }
 
@@ -33,6 +39,13 @@ impl Pipeline {
 
     /// Like [`Pipeline::new`], when only the `live` columns of the output will be read.
     pub(crate) fn feeding(operators: &[Operator], mut live: Vec<bool>) -> Result<Pipeline> {
+        let joins = Vec::from_iter(operators.iter().filter_map(|operator| match &operator.plan {
+            LogicalPlan::Join(join) => Some((join.clone(), 1 - operator.side)),
+            _ => None,
+        }));
+        let mut build_sides = budget::in_parallel(joins.into_iter(), |(join, side)| {
+            BuildSide::new(&join, side, local::evaluate([&join.left, &join.right][side])?)
+        })?;
         let mut steps = Vec::new();
         // Liveness analysis runs backwards, from the consumer to the input.
         for operator in operators.iter().rev() {
@@ -50,10 +63,11 @@ impl Pipeline {
                     let columns = columns.collect::<Result<Vec<_>, _>>()?;
                     live = vec![false; input.fields().len()];
                     columns.iter().flatten().for_each(|column| column.mark_inputs(&mut live));
-                    steps.push(PipelineStep::Project(columns));
+                    let passed_on = projection.expr.iter().map(|expr| column_behind(expr, input)).collect();
+                    steps.push(PipelineStep::Project(columns, passed_on));
                 }
-                LogicalPlan::Join(join) => {
-                    let probe = BroadcastJoin::new(join, operator.side, &live)?;
+                LogicalPlan::Join(join) if let Some(build) = build_sides.pop() => {
+                    let probe = BroadcastJoin::new(join, operator.side, build, &live)?;
                     live = probe.inputs();
                     steps.push(PipelineStep::Join(Box::new(probe)));
                 }
@@ -63,6 +77,17 @@ impl Pipeline {
         }
         steps.reverse();
         Ok(Pipeline { steps, inputs: live })
+    }
+
+    /// The filters that its joins put on the input's columns, with the `later` ones that are on the output's.
+    pub(crate) fn key_filters(&self, later: Vec<KeyFilter>) -> Vec<KeyFilter> {
+        self.steps.iter().rev().fold(later, |later, step| match step {
+            PipelineStep::Filter { .. } => later,
+            PipelineStep::Project(_, passed_on) => {
+                later.into_iter().filter_map(|it| Some(KeyFilter { column: passed_on[it.column]?, ..it })).collect()
+            }
+            PipelineStep::Join(join) => join.key_filters(later),
+        })
     }
 
     /// Whether an input row can become several. A join may pair a row with every build row that has its key.
@@ -93,7 +118,7 @@ fn run_steps(steps: &[PipelineStep], rows: RowBatch, sink: Sink<'_>) -> Result<(
             let passed = condition.test(&rows)?;
             run_steps(later, rows.keep(live).filter(&passed)?, sink)
         }
-        PipelineStep::Project(columns) => {
+        PipelineStep::Project(columns, _) => {
             let columns = columns.iter().map(|column| match column {
                 Some(expression) => expression.evaluate(&rows),
                 None => Ok(Arc::new(NullArray::new(rows.count)) as ArrayRef),

@@ -34,6 +34,12 @@ pub(crate) fn within_time_limit<T>(look: impl FnOnce() -> Result<T>) -> Result<O
     budget::within_time_and_memory(TIME_MAX, BYTES_MAX, look)?.transpose()
 }
 
+/// The most rows of other tables that are read only to size the state of a job of so many `rows`. One thread reads them,
+/// and the job then reads them again.
+pub(super) fn affordable_broadcast_rows(rows: u64) -> u64 {
+    (rows / 1024).clamp(MAX_BROADCAST_ROWS / 8, MAX_BROADCAST_ROWS)
+}
+
 /// Reads single blocks through a query's row-wise operators.
 pub(crate) struct PlanningSample {
     /// The plan's split, with scalar subqueries replaced by their values.

@@ -84,7 +84,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
             StateForecast::measure(&mapper, &split, &plan, kept.as_ref()).unwrap_or_else(|_| unsampled(true));
         Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
-    let may_sample = broadcast_rows <= sample::MAX_BROADCAST_ROWS && !request.skip_planning_sample;
+    let may_sample = broadcast_rows <= sample::affordable_broadcast_rows(plan.weight) && !request.skip_planning_sample;
     let measured = if may_sample { sample::within_time_limit(run_sample)? } else { None };
     // Assuming that the query is estimable costs at most some observations that nobody reads.
     let (forecast, estimable) = measured.unwrap_or_else(|| (unsampled(!request.skip_planning_sample), true));

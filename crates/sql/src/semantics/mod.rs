@@ -4,11 +4,13 @@
 
 mod aggregates;
 mod config;
+mod fallible;
 pub(crate) mod floats;
 pub(crate) mod rewrite;
 mod table;
 
 pub(crate) use self::aggregates::{function_of, window_counterpart};
 pub(crate) use self::config::CONFIG;
+pub(crate) use self::fallible::{can_fail, is_widening};
 pub(crate) use self::floats::unguarded;
 pub(crate) use self::table::{CatalogTable, distinct_names};

@@ -113,6 +113,8 @@ pub(crate) enum BranchSource {
     Join([Input; 2], LogicalPlan),
     /// A window operator over an input that was shuffled by its `PARTITION BY`.
     Window(Input, LogicalPlan),
+    /// A [key list](broadcast::key_list): the one column of a projection of this input.
+    KeyList(Input, LogicalPlan),
     Ranks(PercentileSelection),
     /// The output of a distributed sort. `counted` has the distinct rows with their counts, and `ranged` has the same
     /// after [`OutputMode::Range`]. Only an exact answer reads `ranged`.
@@ -246,9 +248,10 @@ impl StagePlan {
                 BranchSource::Scan { .. } | BranchSource::Union(..) => {}
                 BranchSource::LowestLevels => inputs.push(Input::State),
                 BranchSource::Once(plan) => plans.push(plan),
-                BranchSource::Rows(input) | BranchSource::Groups(input, _) | BranchSource::SomeGroups(input, _) => {
-                    inputs.push(*input)
-                }
+                BranchSource::Rows(input)
+                | BranchSource::KeyList(input, _)
+                | BranchSource::Groups(input, _)
+                | BranchSource::SomeGroups(input, _) => inputs.push(*input),
                 BranchSource::Join(sides, plan) => {
                     inputs.extend(sides);
                     plans.push(plan);

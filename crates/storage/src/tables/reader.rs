@@ -43,6 +43,11 @@ impl Table {
         BlockBatches::open(self, block, columns, Form::Dictionary)
     }
 
+    /// Whether [`Table::dictionary_batches`] may stand in for [`Table::read`], which tries a copy and counts bad records.
+    pub fn can_be_read_packed(&self) -> bool {
+        self.copy.is_none() && self.format() == Format::Parquet
+    }
+
     /// Collects [`Table::batches`]. Prefer that where a block may be large: a compressed text file is one block.
     pub fn read(&self, block: BlockId, columns: &[usize]) -> Result<BlockRows, Failure> {
         if let Some(rows) = self.copy.as_ref().map_or(Ok(None), |copy| copy(block, columns))? {

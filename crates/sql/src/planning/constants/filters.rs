@@ -16,7 +16,7 @@ pub(super) fn rows_read_by(plan: &LogicalPlan) -> Result<u64> {
 }
 
 /// Filters `plan`. A comparison that cannot fail goes as near to the scans as it can, where it is tested on packed columns.
-pub(super) fn with_filter(plan: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+pub(crate) fn with_filter(plan: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
     let moved = |source: &dyn Fn(usize) -> Expr| {
         let replaced = condition.clone().transform_up(|part| match &part {
             Expr::Column(column) => Ok(Transformed::yes(source(plan.schema().index_of_column(column)?))),

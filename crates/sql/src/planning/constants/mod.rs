@@ -11,7 +11,7 @@
 //! walk, and puts in just those values, so it needs no data to derive the same plan. The answer is the same with none of them.
 
 mod extremes;
-mod filters;
+pub(super) mod filters;
 mod join_keys;
 
 use std::collections::BTreeSet;

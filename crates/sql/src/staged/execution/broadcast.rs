@@ -1,9 +1,7 @@
 //! Fills a plan's [broadcast inputs](crate::staged::broadcast) with the rows of the stages that they name.
 //!
 //! Invariant: those rows are sorted by all their columns first, so nothing computed from them depends on how they were
-//! partitioned.
-
-use std::sync::Arc;
+//! partitioned. Only a key list is not, since a semi join cannot see its order.
 
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::Transformed;
@@ -12,10 +10,9 @@ use firstlight_compute::HashRange;
 use firstlight_model::{Input, StageId};
 
 use super::context::StageContext;
-use crate::error::Result;
-use crate::operators::local::InMemoryRows;
-use crate::operators::{Order, RowBatch, local, rows_of};
-use crate::staged::broadcast::stage_of;
+use crate::error::{Error, Result};
+use crate::operators::{Order, RowBatch, local, renaming, rows_of, scan_of, with_inputs};
+use crate::staged::broadcast::{is_key_list, stage_of};
 
 /// Returns `plan` with rows in its broadcast inputs, and values in place of its scalar subqueries. A map task has no
 /// `context`, and no broadcast inputs.
@@ -33,14 +30,23 @@ pub(super) fn fill_broadcasts_from(
     plan: &LogicalPlan,
     rows: impl Fn(StageId) -> Result<Option<RowBatch>>,
 ) -> Result<LogicalPlan> {
-    let filled = plan.clone().transform_up_with_subqueries(|node| match (stage_of(&node), node) {
-        (Some(stage), LogicalPlan::TableScan(mut scan)) => {
-            let rows = rows(stage)?.unwrap_or_else(|| RowBatch::empty(&scan.projected_schema));
-            scan.source =
-                Arc::new(InMemoryRows(Order::canonical(&[], &scan.projected_schema)?.first(&rows, usize::MAX)?));
-            Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
+    let rows_of =
+        |leaf: &LogicalPlan, stage| Ok::<_, Error>(rows(stage)?.unwrap_or_else(|| RowBatch::empty(leaf.schema())));
+    let fill = |node: LogicalPlan| -> Result<LogicalPlan> {
+        if let Some(stage) = stage_of(&node) {
+            return scan_of(
+                Order::canonical(&[], node.schema())?.first(&rows_of(&node, stage)?, usize::MAX)?,
+                node.schema(),
+            );
         }
-        (_, node) => Ok(Transformed::no(node)),
-    })?;
+        let LogicalPlan::Join(join) = &node else { return Ok(node) };
+        let Some(stage) = stage_of(&join.right).filter(|_| is_key_list(&join.right)) else { return Ok(node) };
+        let (keys, input) = (rows_of(&join.right, stage)?, LogicalPlan::clone(&join.left));
+        match keys.columns[0].null_count() {
+            0 => with_inputs(node.clone(), vec![input, scan_of(keys, join.right.schema())?]),
+            _ => renaming(input, &join.schema),
+        }
+    };
+    let filled = plan.clone().transform_down_with_subqueries(|node| Ok(Transformed::yes(fill(node)?)))?;
     local::evaluate_subqueries(filled.data)
 }

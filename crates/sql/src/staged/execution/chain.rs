@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::broadcast::fill_broadcasts;
 use super::context::StageContext;
 use crate::error::Result;
-use crate::operators::{Operator, Pipeline, RowBatch, Sink, local};
+use crate::operators::{KeyFilter, Operator, Pipeline, RowBatch, Sink, local};
 use crate::staged::broadcast;
 
 const LOCK_WAIT: Duration = Duration::from_millis(5);
@@ -59,11 +59,11 @@ impl OperatorChain {
     pub(super) fn prepare(&self, context: Option<&StageContext>) -> Result<Vec<Arc<PreparedSegment>>> {
         let prepare = |Segment { operators, shared }: &Segment| {
             let Some(shared) = shared else { return prepare_segment(operators, context) };
-            // Poll rather than block: the lock's holder may be paused until this task yields in `budget::check`.
+            // Poll rather than block: the lock's holder may be paused until this task gives up its thread.
             let mut shared = loop {
                 match shared.try_lock_for(LOCK_WAIT) {
                     Some(shared) => break shared,
-                    None => budget::check()?,
+                    None => budget::check_while_waiting()?,
                 }
             };
             match &mut *shared {
@@ -71,7 +71,9 @@ impl OperatorChain {
                 vacant => Ok(vacant.insert(prepare_segment(operators, None)?).clone()),
             }
         };
-        self.0.iter().map(prepare).collect()
+        let prepared = self.0.iter().map(prepare).collect();
+        budget::check()?;
+        prepared
     }
 }
 
@@ -90,6 +92,24 @@ pub(super) fn may_repeat_rows(segments: &[Arc<PreparedSegment>]) -> bool {
         PreparedSegment::Pipeline(pipeline) => pipeline.may_repeat_rows(),
         PreparedSegment::Unnest(_) => true,
     })
+}
+
+/// Marks which of the `width` columns of their input the segments read.
+pub(super) fn inputs(segments: &[Arc<PreparedSegment>], width: usize) -> Vec<bool> {
+    leading_pipelines(segments).first().map_or_else(|| vec![true; width], |first| first.inputs.clone())
+}
+
+/// The filters that the segments' joins put on the columns of their input.
+pub(super) fn key_filters(segments: &[Arc<PreparedSegment>]) -> Vec<KeyFilter> {
+    leading_pipelines(segments).iter().rev().fold(Vec::new(), |later, pipeline| pipeline.key_filters(later))
+}
+
+fn leading_pipelines(segments: &[Arc<PreparedSegment>]) -> Vec<&Pipeline> {
+    let pipelines = segments.iter().map_while(|segment| match &**segment {
+        PreparedSegment::Pipeline(pipeline) => Some(pipeline),
+        PreparedSegment::Unnest(_) => None,
+    });
+    pipelines.collect()
 }
 
 /// Passes `rows` through the segments, and sends `sink` the output in any number of non-empty batches.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use firstlight_compute::{HashRange, Pages, StageInput, Task};
 use firstlight_model::Input;
 
+use super::placement::Buckets;
 use crate::analysis::size_limits::SizeLimits;
 use crate::error::{Error, Result};
 
@@ -12,6 +13,7 @@ use crate::error::{Error, Result};
 pub(super) struct StageContext {
     pub task: Task,
     pub size_limits: SizeLimits,
+    pub buckets: Buckets,
     pub inputs: Vec<Input>,
 }
 

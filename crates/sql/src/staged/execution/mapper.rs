@@ -5,19 +5,19 @@
 
 use std::sync::Arc;
 
-use firstlight_compute::{Fetch, HashRange, MapOutput, Page};
+use firstlight_compute::{Fetch, MapOutput, Page};
 use firstlight_model::{BlockId, Chunk, Plan, Scan, mix};
 
 use super::broadcast::fill_broadcasts;
 use super::chain::{self, OperatorChain, PreparedSegment};
 use super::page_builder::PageBuilder;
-use super::placement::Placement;
+use super::placement::{Buckets, Placement};
 use crate::analysis::union_scan::UnionScan;
 use crate::error::{Error, Result};
-use crate::execution::scan_filter::ScanFilter;
 use crate::execution::scan_reader::ScanReader;
 use crate::execution::union_sample::{BranchBlock, UnionSample};
 use crate::execution::units::{AS_RETIRED, aggregate_chunk, as_read_whole, needs_replicates, with_units};
+use crate::operators::scan_filter::ScanFilter;
 use crate::operators::{RowBatch, ScanPath, Sink, page_of};
 use crate::staged::physical_plan::{Branch, BranchSource, OutputMode};
 
@@ -32,6 +32,7 @@ pub(super) struct StagedMapper {
     /// The page for a block whose rows were all filtered out.
     no_rows: Page,
     partitions: u32,
+    buckets: Buckets,
     observes: bool,
 }
 
@@ -59,13 +60,19 @@ impl MappedTable {
             PageBuilder::Group(grouping) => needs_replicates(grouping, chain::may_repeat_rows(&segments)),
             _ => true,
         };
-        let reader = ScanReader::of_branch(&path, plan, scan, &vec![true; path.columns.len()])?;
+        let reader = ScanReader::of_branch(&path, plan, scan, &chain::inputs(&segments, path.columns.len()))?
+            .with_key_filters(chain::key_filters(&segments), &path);
         Ok(MappedTable { reader: reader.assigning_units(needs_units), segments })
     }
 }
 
 impl StagedMapper {
-    pub(super) fn new(branch: &Branch, output_mode: &OutputMode, plan: &Plan) -> Result<StagedMapper> {
+    pub(super) fn new(
+        branch: &Branch,
+        output_mode: &OutputMode,
+        plan: &Plan,
+        buckets: Buckets,
+    ) -> Result<StagedMapper> {
         let (union_scan, branches, shared) = match &branch.source {
             BranchSource::Union(scan, branches) => (Some(scan.clone()), &branches[..], &branch.operators[..]),
             _ => (None, std::slice::from_ref(branch), &[][..]),
@@ -92,6 +99,7 @@ impl StagedMapper {
             // With no rows any unit will do. It is there to give the page the same columns as the others.
             no_rows: page_of(Vec::new(), if observes { as_read_whole(no_rows) } else { no_rows })?,
             partitions: plan.reducers,
+            buckets,
             observes,
         })
     }
@@ -126,7 +134,7 @@ impl StagedMapper {
                 let skipped_records =
                     read(&mut |rows| keep(&mut own, rows, observe), &mut |rows| keep(&mut retired, rows, AS_RETIRED))?;
                 let seed = mix(0, chunk.block.into());
-                let placement = Placement { partitions: self.partitions, own_range: HashRange::ALL, seed };
+                let placement = Placement { buckets: self.buckets, own: 0..self.partitions, seed };
                 let page = page_builder.page(&[own, retired].concat(), &placement)?;
                 (page.unwrap_or_else(|| self.no_rows.clone()), skipped_records)
             }

@@ -8,7 +8,7 @@ use firstlight_compute::aggregate::hash_keys;
 
 use super::broadcast::fill_broadcasts;
 use super::context::StageContext;
-use super::placement::{Placement, scatter};
+use super::placement::Placement;
 use crate::error::Result;
 use crate::execution::units::{UnitGrouper, without_retired};
 use crate::operators::{Expression, Grouping, Order, RowBatch, any_null, local, page_of};
@@ -74,7 +74,7 @@ impl PageBuilder {
                 let mut grouper = UnitGrouper::new(grouping);
                 grouper.update(&rows).and_then(|()| grouper.finish())
             }
-            PageBuilder::Keep => scatter(&rows, |row| Some(placement.anywhere(row))),
+            PageBuilder::Keep => placement.spread(rows),
             PageBuilder::Range(order, boundaries) => range(rows, order, boundaries),
             PageBuilder::InOrder | PageBuilder::Group(_) | PageBuilder::GroupUnretired(_) => {
                 Ok(page_of(vec![0; rows.count], rows)?)
@@ -93,9 +93,9 @@ fn group(grouping: &Grouping, mut batches: impl Iterator<Item = Result<RowBatch>
 fn shuffle(rows: &RowBatch, keys: &[Expression], nulls: NullKeys, placement: &Placement) -> Result<Page> {
     let keys = keys.iter().map(|key| key.evaluate(rows)).collect::<Result<Vec<_>, _>>()?;
     let (hashes, matchable) = (hash_keys(&keys, rows.count)?, any_null(&keys).filter(|_| nulls != NullKeys::Match));
-    scatter(rows, |row| match &matchable {
+    placement.scatter(rows, |row| match &matchable {
         Some(matchable) if matchable.is_null(row) => (nulls == NullKeys::Keep).then(|| placement.anywhere(row)),
-        _ => Some(placement.by_key(row, hashes[row])),
+        _ => Some(placement.by_key(hashes[row])),
     })
 }
 

@@ -9,15 +9,16 @@ use firstlight_model::{Chunk, Failure, Plan};
 
 use super::estimating::EstimatingStage;
 use super::mapper::StagedMapper;
+use super::placement::Buckets;
 use super::row_finalizer::RowFinalizer;
 use super::stage::SqlStage;
 use crate::analysis::joined_tables;
-use crate::analysis::split::PlanSplit;
+use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::{Error, Result};
 use crate::execution::answers::AnswerBuilder;
 use crate::execution::caveats::Caveats;
 use crate::language::Query;
-use crate::operators::Grouping;
+use crate::operators::{Grouping, ScanPath};
 use crate::staged::physical_plan::FinalStep;
 use crate::staged::planning::choice::Choices;
 use crate::staged::planning::query::plan_stages;
@@ -33,11 +34,13 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     }
     let caveats = physical.caveats(sampled.as_ref(), plan, &query.columns)?;
     let union_scan = physical.union_scan().cloned();
+    let largest_rows = broadcast_paths(&query.plan, None)?.iter().map(ScanPath::table_rows).max();
+    let buckets = Buckets::new(plan.reducers, largest_rows.unwrap_or(0));
     let stages = physical
         .stages
         .into_iter()
         .zip(0..)
-        .map(|(stage_plan, stage)| Ok(Arc::new(SqlStage::new(stage_plan, stage, plan)?) as _));
+        .map(|(stage_plan, stage)| Ok(Arc::new(SqlStage::new(stage_plan, stage, plan, buckets)?) as _));
     let mut stages: Vec<Arc<dyn Stage>> = stages.collect::<Result<_>>()?;
     let mut estimates = None;
     let finalizer = match physical.final_step {
@@ -58,8 +61,10 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
             Finalizer::Groups(estimated)
         }
     };
-    let mapper =
-        physical.map.map(|(branch, output_mode)| StagedMapper::new(&branch, &output_mode, plan)).transpose()?;
+    let mapper = physical
+        .map
+        .map(|(branch, output_mode)| StagedMapper::new(&branch, &output_mode, plan, buckets))
+        .transpose()?;
     Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer, estimates, caveats }))
 }
 

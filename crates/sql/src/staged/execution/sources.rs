@@ -1,51 +1,64 @@
 //! Reads a branch's source as a sequence of morsels: small units of work, each of which produces some rows.
 //!
 //! Invariant: a source holds one block, one page or one [`HashWindow`] at a time. Only a window function that cannot be
-//! [streamed](StreamedWindow) holds more, namely a whole `PARTITION BY` group.
+//! streamed holds more, namely a whole `PARTITION BY` group.
+
+use std::sync::Arc;
 
 use arrow::array::{AsArray, UInt32Array};
 use arrow::datatypes::Int64Type;
 use datafusion::logical_expr::{Aggregate, LogicalPlan};
+use firstlight_compute::HashRange;
 use firstlight_compute::aggregate::hash_keys;
-use firstlight_compute::{HashRange, Page, Pages};
 use firstlight_model::Input;
 
 use super::broadcast::fill_broadcasts;
+use super::chain::{self, PreparedSegment};
 use super::context::StageContext;
-use super::placement::bucket_of;
+use super::hash_windows::{HashWindow, HashWindows};
+use super::{key_list, windows};
 use crate::error::{Error, Result};
 use crate::execution::units::of_lowest_levels;
-use crate::operators::limits::MAX_BYTES;
-use crate::operators::{Grouping, Order, PartitionedJoin, RowBatch, Sink, StreamedWindow, local, rows_of};
+use crate::operators::{BlockScan, Grouping, Morsel, Operator, PartitionedJoin, RowBatch, Sink, local, rows_of};
 use crate::staged::physical_plan::{Branch, BranchSource, SortSpec};
-
-/// The target size of a hash window. Each one reopens a join's probe side, which favours large windows, but every
-/// thread holds one outside the node's memory budget.
-const WINDOW_BYTES: usize = 8 << 20;
+use crate::staged::planning::has_subquery;
 
 /// How many rows are sampled, over all partitions, as the range boundaries of a distributed sort.
 const SAMPLED_ROWS: usize = 1 << 14;
 
 const COPIES_IN_A_BATCH: usize = 1 << 16;
 
-/// A unit of a source's work, which sends its rows to a sink.
-pub(super) type Morsel<'a> = Box<dyn FnOnce(Sink<'_>) -> Result<()> + Send + 'a>;
 pub(super) type Morsels<'a> = Box<dyn Iterator<Item = Result<Morsel<'a>>> + Send + 'a>;
 
-/// Opens this partition's part of the source of `branch`.
-pub(super) fn open<'a>(branch: &Branch, context: &StageContext) -> Result<Morsels<'a>> {
+/// How many of a branch's operators its source runs itself: a scan runs the filter above it, unless that has a subquery.
+pub(super) fn operators_run(branch: &Branch) -> usize {
+    let is_plain_filter = |it: &Operator| matches!(it.plan, LogicalPlan::Filter(_)) && !has_subquery(&it.plan);
+    usize::from(
+        matches!(branch.source, BranchSource::Scan { .. }) && branch.operators.first().is_some_and(is_plain_filter),
+    )
+}
+
+/// Opens this partition's part of the source of `branch`, whose rows go on to the `segments`.
+pub(super) fn open<'a>(
+    branch: &Branch,
+    segments: &[Arc<PreparedSegment>],
+    context: &StageContext,
+) -> Result<Morsels<'a>> {
     Ok(match &branch.source {
-        BranchSource::Scan { .. } => Box::new(branch.path().into_iter().flat_map({
+        BranchSource::Scan { .. } if let Some(mut path) = branch.path() => {
             let (first, step) = (context.task.partition as usize, context.task.partitions as usize);
-            move |path| {
-                let blocks = path.blocks_to_read().into_iter().skip(first).step_by(step).collect();
-                path.table.reading_ahead(blocks, &path.columns).map(move |block| {
-                    let batches = path.table.read(block, &path.columns)?.batches;
-                    morsel(|sink| batches.into_iter().try_for_each(|batch| sink(batch.into())))
-                })
-            }
-        })),
-        BranchSource::Union(..) => return Err(Error::refusal("a stage has the maps' scan; please report this bug")),
+            let blocks = path.blocks_to_read().into_iter().skip(first).step_by(step).collect();
+            path.operators.truncate(operators_run(branch));
+            let live = chain::inputs(segments, path.columns.len());
+            let scan = Arc::new(BlockScan::new(&path, &live, chain::key_filters(segments))?);
+            Box::new(path.table.reading_ahead(blocks, &path.columns).map(move |block| {
+                let scan = scan.clone();
+                morsel(move |sink| scan.read(block, sink))
+            }))
+        }
+        BranchSource::Scan { .. } | BranchSource::Union(..) => {
+            return Err(Error::refusal("a stage has the maps' scan; please report this bug"));
+        }
         BranchSource::Once(_) if context.task.partition > 0 => Box::new(std::iter::empty()),
         BranchSource::Once(plan) => {
             one_morsel_per_batch([local::evaluate(&fill_broadcasts(plan, Some(context))?)].into_iter())
@@ -64,7 +77,8 @@ pub(super) fn open<'a>(branch: &Branch, context: &StageContext) -> Result<Morsel
             }))
         }
         BranchSource::Join(sides, node) => join(*sides, &fill_broadcasts(node, Some(context))?, context)?,
-        BranchSource::Window(input, node) => window_functions(*input, fill_broadcasts(node, Some(context))?, context)?,
+        BranchSource::Window(input, node) => windows::open(*input, fill_broadcasts(node, Some(context))?, context)?,
+        BranchSource::KeyList(input, key) => one_morsel_per_batch([key_list::read(*input, key, context)].into_iter()),
         BranchSource::Ranks(ranks) => {
             let (sorted, ranks) = (ranks.sort(context)?, ranks.clone());
             Box::new(std::iter::once(morsel(move |sink| ranks.pick(&sorted, sink))))
@@ -112,35 +126,19 @@ fn groups(
 /// A hot key on the build side spans several windows, and the probe side is never held, so skew takes no extra memory.
 fn join<'a>(sides: [Input; 2], node: &LogicalPlan, context: &StageContext) -> Result<Morsels<'a>> {
     let (inputs, hash_range) = ([context.input(sides[0])?, context.input(sides[1])?], context.hash_range());
-    let mut passes = Vec::new();
+    let (buckets, mut passes) = (context.buckets, Vec::new());
     for pass in PartitionedJoin::passes(node, usize::from(inputs[1].bytes() < inputs[0].bytes()))? {
         let windows = HashWindows::new(sides[pass.side], context, |hash| u64::from(hash) + 1)?;
-        let (other, pass) = (inputs[1 - pass.side].clone(), std::sync::Arc::new(pass));
+        let (other, pass) = (inputs[1 - pass.side].clone(), Arc::new(pass));
         passes.push(windows.map(move |window| {
             let (HashWindow { rows, first, last }, other, pass) = (window?, other.clone(), pass.clone());
             // Widen the range to whole buckets, since equal keys have different salts.
-            let buckets = HashRange { start: bucket_of(first, hash_range).start, end: bucket_of(last, hash_range).end };
+            let buckets =
+                HashRange { start: buckets.around(first, hash_range).start, end: buckets.around(last, hash_range).end };
             morsel(move |sink| pass.run(&rows, other.read(buckets).map(|page| Ok(rows_of(&page?))), sink))
         }));
     }
     Ok(Box::new(passes.into_iter().flatten()))
-}
-
-/// Runs a window operator: streamed over an external sort if its functions allow, and otherwise in memory.
-fn window_functions<'a>(input: Input, node: LogicalPlan, context: &StageContext) -> Result<Morsels<'a>> {
-    let (order, hash_range) = (Order::canonical(&[], node.inputs()[0].schema())?, context.hash_range());
-    let Some(first) = context.read(input)?.next().transpose()? else { return Ok(Box::new(std::iter::empty())) };
-    let Some(streamed) = StreamedWindow::new(&node, &rows_of(&first))? else {
-        // Each hash window ends at a bucket's end, so it holds whole `PARTITION BY` groups.
-        let windows = HashWindows::new(input, context, move |hash| bucket_of(hash, hash_range).end)?;
-        let apply =
-            move |window: Result<HashWindow>| local::apply(&node, vec![order.first(&window?.rows, usize::MAX)?]);
-        return Ok(one_morsel_per_batch(windows.map(apply)));
-    };
-    let mut sorter = streamed.sorter(order, &context.task.run_store);
-    context.read(input)?.try_for_each(|page| sorter.push(rows_of(&page?)))?;
-    sorter.finish(&*context.task.pause)?;
-    Ok(Box::new(std::iter::once(morsel(move |sink| streamed.run(sorter, sink)))))
 }
 
 /// Sorts range-partitioned rows. Hashes rise with the sort order, so sorting each window in turn sorts them all.
@@ -169,68 +167,4 @@ fn copies<'a>(counted: impl Iterator<Item = Result<RowBatch>> + Send + 'a) -> Mo
             Ok(())
         })
     }))
-}
-
-/// As many of an input's rows as are held in memory at once: those with hashes from `first` to `last`.
-struct HashWindow {
-    rows: RowBatch,
-    first: u32,
-    last: u32,
-}
-
-/// Cuts an input into [`HashWindow`]s. Once a window is full it still extends to `end` of its last hash, so that rows
-/// which must stay together do.
-struct HashWindows<End> {
-    pages: Pages<'static>,
-    left_over: Option<Page>,
-    max_rows: usize,
-    end: End,
-}
-
-impl<End: Fn(u32) -> u64> HashWindows<End> {
-    fn new(input: Input, context: &StageContext, end: End) -> Result<HashWindows<End>> {
-        Ok(HashWindows {
-            pages: context.read(input)?,
-            left_over: None,
-            max_rows: context.size_limits.rows_in_stages() as usize,
-            end,
-        })
-    }
-
-    fn fill(&mut self) -> Result<Option<HashWindow>> {
-        let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
-        let (mut reached, mut end) = (None, HashRange::ALL.end);
-        while let Some(page) = self.left_over.take().map(Ok).or_else(|| self.pages.next()).transpose()? {
-            let inside = page.within(HashRange { start: 0, end });
-            if let (Some(&first), Some(&last)) = (inside.hashes().first(), inside.hashes().last()) {
-                let batch = rows_of(&inside);
-                rows += batch.count;
-                bytes += batch.bytes() + size_of_val(inside.hashes());
-                batches.push(batch);
-                reached = Some((reached.map_or(first, |(first, _)| first), last));
-                if bytes >= WINDOW_BYTES || rows >= self.max_rows {
-                    end = end.min((self.end)(last));
-                }
-            }
-            if bytes > MAX_BYTES {
-                return Err(Error::refusal(format!(
-                    "One partition of a window function takes over {} GiB; PARTITION BY more columns, or filter first",
-                    MAX_BYTES >> 30
-                )));
-            }
-            if inside.rows() < page.rows() {
-                self.left_over = Some(Page::new(page.batch().slice(inside.rows(), page.rows() - inside.rows())));
-                break;
-            }
-        }
-        Ok(RowBatch::concat(&batches)?.zip(reached).map(|(rows, (first, last))| HashWindow { rows, first, last }))
-    }
-}
-
-impl<End: Fn(u32) -> u64> Iterator for HashWindows<End> {
-    type Item = Result<HashWindow>;
-
-    fn next(&mut self) -> Option<Result<HashWindow>> {
-        self.fill().transpose()
-    }
 }

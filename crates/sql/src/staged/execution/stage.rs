@@ -13,7 +13,7 @@ use firstlight_model::{Failure, Input, Plan, StageId, mix};
 use super::chain::{OperatorChain, PreparedSegment};
 use super::context::StageContext;
 use super::page_builder::PageBuilder;
-use super::placement::Placement;
+use super::placement::{Buckets, Placement};
 use super::sources::Morsels;
 use super::{chain, sources};
 use crate::analysis::size_limits::SizeLimits;
@@ -32,6 +32,7 @@ pub(super) struct SqlStage {
     stage_plan: StagePlan,
     inputs: Vec<Input>,
     size_limits: SizeLimits,
+    buckets: Buckets,
     observes: bool,
     /// The operators of each branch.
     chains: Vec<OperatorChain>,
@@ -40,17 +41,20 @@ pub(super) struct SqlStage {
 }
 
 impl SqlStage {
-    pub(super) fn new(stage_plan: StagePlan, stage: StageId, plan: &Plan) -> Result<SqlStage> {
+    pub(super) fn new(stage_plan: StagePlan, stage: StageId, plan: &Plan, buckets: Buckets) -> Result<SqlStage> {
         let observes = plan.is_observed();
-        let chains =
-            stage_plan.branches.iter().map(|branch| OperatorChain::new(&branch.operators)).collect::<Result<_>>()?;
+        let chains = stage_plan
+            .branches
+            .iter()
+            .map(|branch| OperatorChain::new(&branch.operators[sources::operators_run(branch)..]))
+            .collect::<Result<_>>()?;
         let grouping = match &stage_plan.output_mode {
             OutputMode::Group(node) => Some(Grouping::new(node, false)?),
             OutputMode::Observe(node, _) => Some(Grouping::new(node, observes)?),
             _ => None,
         };
         let (inputs, size_limits) = (plan.stage_graph.inputs(stage).to_vec(), SizeLimits::of(&plan.options));
-        Ok(SqlStage { stage_plan, inputs, size_limits, observes, chains, grouping })
+        Ok(SqlStage { stage_plan, inputs, size_limits, buckets, observes, chains, grouping })
     }
 
     fn pages(&self, context: StageContext) -> Result<Pages<'_>> {
@@ -77,7 +81,12 @@ impl SqlStage {
 
 impl Stage for SqlStage {
     fn run(&self, task: Task) -> firstlight_compute::Result<Pages<'_>> {
-        Ok(self.pages(StageContext { task, size_limits: self.size_limits, inputs: self.inputs.clone() })?)
+        Ok(self.pages(StageContext {
+            task,
+            size_limits: self.size_limits,
+            buckets: self.buckets,
+            inputs: self.inputs.clone(),
+        })?)
     }
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
@@ -128,7 +137,8 @@ impl StageCursor<'_> {
             buffer.keep_best()?;
             return buffer.flush(context);
         };
-        self.current = Some((sources::open(branch, context)?, stage.chains[self.opened].prepare(Some(context))?));
+        let segments = stage.chains[self.opened].prepare(Some(context))?;
+        self.current = Some((sources::open(branch, &segments, context)?, segments));
         self.opened += 1;
         Ok(())
     }
@@ -180,7 +190,8 @@ impl PageBuffer {
 
     fn flush(&mut self, context: &StageContext) -> Result<()> {
         let seed = mix(context.task.partition.into(), self.made);
-        let placement = Placement { partitions: context.task.partitions, own_range: context.hash_range(), seed };
+        let own = context.task.partition..context.task.partition + 1;
+        let placement = Placement { buckets: context.buckets, own, seed };
         let page = self.page_builder.page(&std::mem::take(&mut self.batches), &placement)?;
         self.rows = 0;
         self.bytes = 0;

@@ -11,10 +11,11 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, Filter, Join, LogicalPlan, Projection, lit, not, scalar_subquery, when,
 };
+use firstlight_model::Input;
 
 use super::planner::{Fragment, Planner, Relation};
 use crate::error::Result;
-use crate::operators::{Operator, with_inputs};
+use crate::operators::{Operator, keys_of, with_inputs};
 use crate::staged::physical_plan::{BranchSource, NullKeys};
 
 impl Planner {
@@ -39,21 +40,21 @@ impl Planner {
             return self.null_aware_join(join, sides);
         }
 
-        let is_estimated = sides.iter().any(Relation::is_estimated);
         let [left, right] = sides.map(Relation::into_fragment);
-        let node = with_inputs(node, vec![left.placeholder(), right.placeholder()])?;
+        let inputs = [self.shuffle_side(&join, 0, left.clone())?, self.shuffle_side(&join, 1, right.clone())?];
+        shuffle_join(&join, inputs, [&left, &right])
+    }
+
+    pub(super) fn shuffle_side(&mut self, join: &Join, side: usize, fragment: Fragment) -> Result<Input> {
         // A row with a NULL key matches nothing, so it is dropped unless the join outputs its side's unmatched rows.
-        let nulls = |side| match (join.join_type, side) {
+        let nulls = match (join.join_type, side) {
             _ if join.null_equality == NullEquality::NullEqualsNull => NullKeys::Match,
             (JoinType::Full, _)
             | (JoinType::Left | JoinType::LeftAnti | JoinType::LeftMark, 0)
             | (JoinType::Right | JoinType::RightAnti | JoinType::RightMark, 1) => NullKeys::Keep,
             _ => NullKeys::Drop,
         };
-        let (left_keys, right_keys) = join.on.iter().cloned().unzip();
-        let inputs = [self.shuffle(left, left_keys, nulls(0))?, self.shuffle(right, right_keys, nulls(1))?];
-        let joined = Fragment::new(BranchSource::Join(inputs, node), &join.schema, rows[0].max(rows[1]));
-        Ok(Relation::Large(Fragment { is_estimated, ..joined }))
+        self.shuffle(fragment, keys_of(join, side).cloned().collect(), nulls)
     }
 
     /// Plans `x NOT IN (SELECT y ...)`, where a comparison with NULL makes the outcome unknown.
@@ -104,4 +105,11 @@ impl Planner {
         let some_y_is_null = scalar_subquery(Arc::new(self.gather(Relation::Large(census))?));
         Ok(some_y_is_null.clone().is_null().or(not(some_y_is_null).and(x.clone().is_not_null())))
     }
+}
+
+/// The join of two `sides` that have been shuffled into these `inputs`.
+pub(super) fn shuffle_join(join: &Join, inputs: [Input; 2], [left, right]: [&Fragment; 2]) -> Result<Relation> {
+    let node = with_inputs(LogicalPlan::Join(join.clone()), vec![left.placeholder(), right.placeholder()])?;
+    let joined = Fragment::new(BranchSource::Join(inputs, node), &join.schema, left.rows.max(right.rows));
+    Ok(Relation::Large(Fragment { is_estimated: left.is_estimated || right.is_estimated, ..joined }))
 }

@@ -16,6 +16,9 @@ mod pushdown;
 pub(crate) mod query;
 mod sampled_percentiles;
 mod shared_aggregate;
+mod small_sides;
 pub(crate) mod united_aggregates;
 mod united_totals;
 mod value_lists;
+
+pub(super) use self::planner::has_subquery;

@@ -84,6 +84,8 @@ pub(super) struct Planner {
     pub estimates: bool,
     /// The sampled table's union, if map tasks read several of its branches.
     union_scan: Option<UnionScan>,
+    /// The aggregates off the sampled path that have been planned. A repeated one reads the same stage.
+    aggregates: Vec<(LogicalPlan, Relation)>,
 }
 
 impl Planner {
@@ -96,6 +98,7 @@ impl Planner {
             defers_mapping: false,
             estimates: false,
             union_scan,
+            aggregates: Vec::new(),
         }
     }
 
@@ -124,12 +127,22 @@ impl Planner {
         {
             return self.relation(&moved, Some(further));
         }
+        if let LogicalPlan::Join(join) = plan
+            && let Some(joined) = self.join_with_less_shuffling(join, sampled)?
+        {
+            return Ok(joined);
+        }
+        let may_recur = sampled.is_none() && matches!(plan, LogicalPlan::Aggregate(_));
+        if let Some((_, planned)) = self.aggregates.iter().find(|(earlier, _)| may_recur && earlier == plan) {
+            return Ok(planned.clone());
+        }
         let inputs = plan.inputs().into_iter().enumerate();
-        let inputs =
-            inputs.map(|(side, input)| self.relation(input, sampled.and_then(|way| way.strip_prefix(&[side]))));
+        let inputs = inputs.map(|(side, input)| self.relation(input, way_into(sampled, side)));
         let inputs = inputs.collect::<Result<Vec<Relation>>>()?;
         let node = self.with_small_subqueries(plan.clone())?;
-        self.apply(node, inputs)
+        let planned = self.apply(node, inputs)?;
+        self.aggregates.extend(may_recur.then(|| (plan.clone(), planned.clone())));
+        Ok(planned)
     }
 
     /// Plans a union of which map tasks read several branches.
@@ -291,6 +304,11 @@ impl Planner {
     }
 }
 
+/// The rest of the way to the `sampled` scan, if that is beneath the input on this `side`.
+pub(super) fn way_into(sampled: Option<&[usize]>, side: usize) -> Option<&[usize]> {
+    sampled?.strip_prefix(&[side])
+}
+
 /// Plans a `UNION ALL` as one fragment that has the branches of all its `inputs`.
 fn union(inputs: &[Relation], schema: &DFSchemaRef) -> Result<Fragment> {
     let is_estimated = inputs.iter().any(Relation::is_estimated);
@@ -328,7 +346,7 @@ fn mappable_operators(branch: &Branch) -> Result<usize> {
     Ok(branch.operators.len())
 }
 
-pub(super) fn has_subquery(node: &LogicalPlan) -> bool {
+pub(crate) fn has_subquery(node: &LogicalPlan) -> bool {
     let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_)));
     node.expressions().iter().any(|expr| expr.exists(is_subquery).unwrap_or(true))
 }

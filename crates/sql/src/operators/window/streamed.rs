@@ -24,15 +24,12 @@ use firstlight_compute::budget;
 use firstlight_compute::runs::RunStore;
 use futures::StreamExt;
 
-use super::delegate::{Delegated, SESSION};
-use super::sizes::take;
-use super::sorter::{Keys, Sorter, encode};
-use super::{Order, RowBatch, Sink, delegate};
+use super::aggregates::ROWS_IN_AN_UPDATE;
 use crate::error::Result;
-
-/// Accumulators are fed this many rows at a time, counted from the partition's start, because float rounding depends on
-/// how the rows are batched.
-const ROWS_IN_AN_UPDATE: usize = 1 << 16;
+use crate::operators::delegate::{Delegated, SESSION};
+use crate::operators::sizes::take;
+use crate::operators::sorter::{Keys, Sorter, encode};
+use crate::operators::{Order, RowBatch, Sink, delegate};
 
 /// A window operator that does not need a whole partition in memory.
 pub(crate) struct StreamedWindow {

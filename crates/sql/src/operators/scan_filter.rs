@@ -18,6 +18,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_model::BlockId;
 use firstlight_storage::tables::{ScanBatch, ScanColumn, Selection};
 
+use super::key_filter::KeyFilter;
 use super::scan_condition::Condition;
 use crate::error::Result;
 use crate::operators::{BoundsProof, Operator, RowBatch, ScanPath, is_comparison};
@@ -39,6 +40,7 @@ pub(crate) struct BlockFilter {
     /// For each of the scan's columns, whether it is decoded.
     decoded: Vec<bool>,
     comparisons: Vec<Condition>,
+    key_filters: Vec<KeyFilter>,
     /// The conjunction of the conditions that are not plain comparisons.
     rest: Option<Condition>,
     /// For each of the scan's columns, whether `rest` or a later operator reads it.
@@ -65,6 +67,7 @@ impl ScanFilter {
             columns: Vec::new(),
             decoded: Vec::new(),
             comparisons: comparisons.iter().map(compile).collect::<Result<_>>()?,
+            key_filters: Vec::new(),
             rest,
             live_for_rest,
             live: live.to_vec(),
@@ -74,6 +77,12 @@ impl ScanFilter {
             proofs: comparisons.iter().map(|condition| BoundsProof::of(path, condition)).collect(),
             table_columns: path.columns.clone(),
         })
+    }
+
+    /// Also drops the rows that later joins would. The filters' columns must be live.
+    pub(crate) fn with_key_filters(mut self, filters: Vec<KeyFilter>, path: &ScanPath) -> ScanFilter {
+        self.full.key_filters = KeyFilter::selective(filters, path);
+        self
     }
 
     pub(crate) fn for_block(&self, block: BlockId) -> BlockFilter {
@@ -124,11 +133,18 @@ impl BlockFilter {
                 rows.test_all(comparison)?;
             }
         }
+        for filter in &self.key_filters {
+            if rows.passed.as_ref().is_none_or(BooleanBuffer::has_true) {
+                rows.narrow_to(filter.test(&rows.columns[filter.column], rows.passed.as_ref())?);
+            }
+        }
         let left = || rows.passed.as_ref().map_or(count, BooleanBuffer::count_set_bits);
         match &self.rest {
             None => {}
             // With no comparison before it, few rows would be saved, and the columns would be copied twice.
-            Some(rest) if self.comparisons.is_empty() && count > 0 => rows.test_all(rest)?,
+            Some(rest) if self.comparisons.is_empty() && self.key_filters.is_empty() && count > 0 => {
+                rows.test_all(rest)?
+            }
             Some(rest) => match rest.test_packed(&rows.columns, left()) {
                 Some(passed) => rows.narrow_to(passed),
                 None => {

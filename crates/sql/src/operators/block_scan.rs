@@ -1,0 +1,36 @@
+//! Reads the blocks of a table that is not sampled, for a stage or for a plan that one node evaluates.
+
+use std::sync::Arc;
+
+use firstlight_model::BlockId;
+use firstlight_storage::tables::Table;
+
+use super::key_filter::KeyFilter;
+use super::scan_filter::ScanFilter;
+use super::{ScanPath, Sink};
+use crate::error::Result;
+
+pub(crate) struct BlockScan {
+    table: Arc<Table>,
+    filter: ScanFilter,
+}
+
+impl BlockScan {
+    /// Applies the filter directly above the scan of `path`, and leaves [`ScanFilter::operators_after`] to the caller.
+    /// `live` marks the columns that those read.
+    pub(crate) fn new(path: &ScanPath, live: &[bool], key_filters: Vec<KeyFilter>) -> Result<BlockScan> {
+        let all = vec![true; live.len()];
+        let filter = ScanFilter::new(path, if path.table.can_be_read_packed() { live } else { &all })?;
+        Ok(BlockScan { table: path.table.clone(), filter: filter.with_key_filters(key_filters, path) })
+    }
+
+    pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<()> {
+        if !self.table.can_be_read_packed() {
+            let batches = self.table.read(block, &self.filter.full.columns)?.batches;
+            return batches.into_iter().try_for_each(|batch| sink(self.filter.full.apply(batch, None)?));
+        }
+        let filter = self.filter.for_block(block);
+        let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
+        std::iter::from_fn(|| batches.next_packed()).try_for_each(|batch| sink(filter.apply(batch?, None)?))
+    }
+}
