@@ -1,5 +1,6 @@
 //! Decides which tables are small enough for every node to read in full, instead of shuffling them.
 
+use datafusion::common::DFSchema;
 use firstlight_model::Options;
 
 use crate::operators::cardinality::row_bytes;
@@ -42,10 +43,9 @@ impl SizeLimits {
         rows <= self.rows_in_stages() && rows * row_bytes(&path.schema) <= SMALL_BYTES
     }
 
-    /// Whether one node can run a window function over the rows that are read of this table.
-    pub(crate) fn holds_in_a_window(self, path: &ScanPath) -> bool {
-        let affordable = WINDOW_BYTES / (WINDOW_ROW_COPIES * row_bytes(&path.schema) + WINDOW_ROW_BYTES);
-        path.rows_in(&path.needed_blocks()) <= self.0.unwrap_or(affordable)
+    /// The most rows of this `schema` over which one node can run a window function.
+    pub(crate) fn rows_in_a_window(self, schema: &DFSchema) -> u64 {
+        self.0.unwrap_or(WINDOW_BYTES / (WINDOW_ROW_COPIES * row_bytes(schema) + WINDOW_ROW_BYTES))
     }
 
     /// Whether a single-stage plan can broadcast this table. Only blocks that survive pruning count, and rows that are

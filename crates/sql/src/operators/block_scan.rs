@@ -7,25 +7,26 @@ use firstlight_storage::tables::Table;
 
 use super::key_filter::KeyFilter;
 use super::scan_filter::ScanFilter;
-use super::{ScanPath, Sink};
+use super::{ScanPath, Sink, work};
 use crate::error::Result;
 
 pub(crate) struct BlockScan {
     table: Arc<Table>,
     filter: ScanFilter,
+    is_packed: bool,
 }
 
 impl BlockScan {
     /// Applies the filter directly above the scan of `path`, and leaves [`ScanFilter::operators_after`] to the caller.
     /// `live` marks the columns that those read.
     pub(crate) fn new(path: &ScanPath, live: &[bool], key_filters: Vec<KeyFilter>) -> Result<BlockScan> {
-        let all = vec![true; live.len()];
-        let filter = ScanFilter::new(path, if path.table.can_be_read_packed() { live } else { &all })?;
-        Ok(BlockScan { table: path.table.clone(), filter: filter.with_key_filters(key_filters, path) })
+        let (all, is_packed) = (vec![true; live.len()], path.table.can_be_read_packed() && !work::is_limited());
+        let filter = ScanFilter::new(path, if is_packed { live } else { &all })?;
+        Ok(BlockScan { table: path.table.clone(), filter: filter.with_key_filters(key_filters, path), is_packed })
     }
 
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<()> {
-        if !self.table.can_be_read_packed() {
+        if !self.is_packed {
             let batches = self.table.read(block, &self.filter.full.columns)?.batches;
             return batches.into_iter().try_for_each(|batch| sink(self.filter.full.apply(batch, None)?));
         }

@@ -26,7 +26,7 @@ use firstlight_storage::tables::gather_bits;
 
 use super::batch::{RowBatch, decode, may_be_dictionary};
 use super::metered::meter;
-use super::sizes::{reserve, scalar_bytes, take};
+use super::sizes::{reserve, scalar_bytes, spend, take};
 use crate::semantics::{CONFIG, unguarded};
 
 type Physical = Arc<dyn PhysicalExpr>;
@@ -60,6 +60,7 @@ impl Expression {
 
     /// Evaluates the expression for each row. The result may be a dictionary, whose entries need not be distinct.
     pub(crate) fn evaluate(&self, rows: &RowBatch) -> Result<ArrayRef> {
+        spend(|| rows.count * nodes_in(&self.0))?;
         // Reserving nothing still checks for cancellation.
         reserve(0)?;
         match self.0.downcast_ref::<OfOneColumn>() {
@@ -98,6 +99,13 @@ pub(crate) fn is_comparison(condition: &Expr) -> bool {
         })
     };
     unguarded(condition.clone()).is_ok_and(|bare| matches!(bare.exists(is_other), Ok(false)))
+}
+
+fn nodes_in(expr: &Physical) -> usize {
+    match expr.downcast_ref::<OfOneColumn>() {
+        Some(wrapped) => nodes_in(&wrapped.function),
+        None => 1 + expr.children().into_iter().map(nodes_in).sum::<usize>(),
+    }
 }
 
 fn column_of(value: ColumnarValue, rows: usize) -> Result<ArrayRef> {

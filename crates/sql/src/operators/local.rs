@@ -9,7 +9,8 @@ use arrow::array::new_null_array;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Window};
+use firstlight_compute::aggregate::hash_keys;
 use firstlight_compute::{HashRange, Page, budget};
 
 use super::cardinality::Cardinality;
@@ -17,8 +18,8 @@ use super::in_memory::{rows_in, scan_of};
 use super::limits::MAX_BYTES;
 use super::scan_filter::ScanFilter;
 use super::{
-    BlockScan, Grouping, Morsel, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput, Sink,
-    WindowKernels, delegate,
+    BlockScan, Expression, Grouping, Morsel, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput,
+    Sink, WindowKernels, delegate, shared_partition_keys,
 };
 use crate::error::{Error, Result};
 
@@ -29,13 +30,19 @@ const ROWS_IN_A_MORSEL: usize = 1 << 16;
 const MORSELS_IN_A_MERGE: usize = 32;
 const GROUPS_IN_A_MERGE: usize = 1 << 15;
 
+/// The most parts into which a window's input is divided.
+const WINDOW_PARTS_MAX: usize = 32;
+
 type Morsels = Box<dyn Iterator<Item = Morsel<'static>> + Send>;
 
 /// Evaluates `plan`, and returns all its rows, decoded. The node's other threads help, if they are free.
 pub(crate) fn evaluate(plan: &LogicalPlan) -> Result<RowBatch> {
+    Ok(RowBatch::concat(&all_batches(plan)?)?.unwrap_or_else(|| RowBatch::empty(plan.schema())))
+}
+
+fn all_batches(plan: &LogicalPlan) -> Result<Vec<RowBatch>> {
     let held_bytes = AtomicUsize::new(0);
-    let batches = budget::in_parallel(morsels(plan)?, move |morsel| batches_of(morsel, &held_bytes))?.concat();
-    Ok(RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(plan.schema())))
+    Ok(budget::in_parallel(morsels(plan)?, move |morsel| batches_of(morsel, &held_bytes))?.concat())
 }
 
 /// Collects the batches from `produce` into one, failing if they exceed [`MAX_BYTES`].
@@ -117,6 +124,7 @@ fn morsels_of_source(source: &LogicalPlan) -> Result<Morsels> {
             return Ok(branches.into_iter().fold(none, |all, branch| Box::new(all.chain(branch))));
         }
         LogicalPlan::Aggregate(node) => aggregate(node)?,
+        LogicalPlan::Window(node) => return window(node),
         LogicalPlan::Join(_) => {
             let (join, sides) = (source.clone(), evaluated()?);
             let morsel: Morsel<'static> = Box::new(move |sink| delegate::stream(&join, sides, sink));
@@ -128,6 +136,33 @@ fn morsels_of_source(source: &LogicalPlan) -> Result<Morsels> {
         (0..rows.count).step_by(ROWS_IN_A_MORSEL).map(move |start| rows.slice(start, ROWS_IN_A_MORSEL))
     });
     Ok(Box::new(Vec::from_iter(pieces).into_iter().map(|rows| -> Morsel<'static> { Box::new(|sink| sink(rows)) })))
+}
+
+/// A window's output. Its input is divided by the hashes of its `PARTITION BY`, so that each morsel sorts only a part.
+fn window(node: &Window) -> Result<Morsels> {
+    let keys = shared_partition_keys(node).into_iter().map(|key| Expression::compile(&key, node.input.schema()));
+    let (keys, batches) = (keys.collect::<Result<Vec<_>, _>>()?, all_batches(&node.input)?);
+    let rows = if keys.is_empty() { 0 } else { batches.iter().map(|rows| rows.count).sum() };
+    let count = (rows / ROWS_IN_A_MORSEL).clamp(1, WINDOW_PARTS_MAX);
+    let divided = budget::in_parallel(batches.into_iter(), move |rows| -> Result<Vec<RowBatch>> {
+        if count == 1 {
+            return Ok(vec![rows]);
+        }
+        let keys = keys.iter().map(|key| key.evaluate(&rows)).collect::<Result<Vec<_>, _>>()?;
+        let mut members = vec![Vec::new(); count];
+        hash_keys(&keys, rows.count)?
+            .into_iter()
+            .zip(0..)
+            .for_each(|(hash, row)| members[hash as usize % count].push(row));
+        members.into_iter().map(|members: Vec<u32>| Ok(rows.take(&members.into())?)).collect()
+    })?;
+    let mut parts = vec![Vec::new(); count];
+    divided.into_iter().for_each(|pieces| parts.iter_mut().zip(pieces).for_each(|(part, piece)| part.push(piece)));
+    let node = LogicalPlan::Window(node.clone());
+    Ok(Box::new(parts.into_iter().map(move |part| -> Morsel<'static> {
+        let node = node.clone();
+        Box::new(move |sink| RowBatch::concat(&part)?.map_or(Ok(()), |rows| sink(apply(&node, vec![rows])?)))
+    })))
 }
 
 /// An aggregate's groups, in the order of their hashes.

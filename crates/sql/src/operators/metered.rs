@@ -21,7 +21,7 @@ use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Column, LikeExpr, Literal, TryCastExpr};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
-use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, widest};
+use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, spend, widest};
 use super::{RowBatch, sizes};
 
 type Physical = Arc<dyn PhysicalExpr>;
@@ -48,6 +48,10 @@ const PATTERNS_IN_A_STEP: usize = 4;
 
 /// A constant of up to this size may be copied for each row of a batch without a reservation.
 const SMALL_CONSTANT_BYTES: usize = 64;
+
+/// The [work](super::work) of calling a function for one row, and the steps of a pattern that one unit pays for.
+const CALL_UNITS: usize = 16;
+const PATTERN_STEPS_IN_A_UNIT: usize = 16;
 
 /// How a node's cost follows from its arguments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -203,6 +207,27 @@ impl Arguments {
         }
     }
 
+    /// The [work](super::work) of so many `rows`, besides the bytes that their steps reserve.
+    fn work(&self, rows: usize) -> usize {
+        let (bytes, comparisons) = self.cost_of(0..rows);
+        let pattern_steps = match (self.cost, self.values.get(1)) {
+            (Cost::Matches { .. } | Cost::Like, Some(ColumnarValue::Scalar(pattern))) => {
+                // A counted repetition copies its part of the pattern.
+                let pattern = pattern.try_as_str().flatten().unwrap_or_default();
+                let counts = pattern
+                    .split('{')
+                    .skip(1)
+                    .filter_map(|rest| rest.split([',', '}']).take(2).filter_map(|it| it.parse().ok()).max());
+                counts.fold(pattern.len(), usize::saturating_mul)
+            }
+            (Cost::Matches { .. } | Cost::Like, _) => return usize::MAX,
+            _ => 0,
+        };
+        (bytes.saturating_mul(pattern_steps) / PATTERN_STEPS_IN_A_UNIT)
+            .saturating_add(comparisons)
+            .saturating_add(rows * CALL_UNITS)
+    }
+
     /// Halves `rows` until they fit in one step, reserves memory for that step, and returns its rows.
     fn admit(&self, mut rows: Range<usize>) -> Result<Range<usize>> {
         loop {
@@ -225,6 +250,7 @@ impl Metered {
     fn evaluate_arguments_first(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
         let values = self.node.children().into_iter().map(|child| child.evaluate(batch)).collect::<Result<_>>()?;
         let (mut arguments, count) = (Arguments::new(values, self.cost), batch.num_rows());
+        spend(|| arguments.work(count))?;
         let Some(patterns) = arguments.patterns() else { return self.evaluate_in_steps(&arguments, count) };
 
         // Sort the rows by their pattern, or every step would compile every pattern again.

@@ -42,6 +42,7 @@ mod sliding;
 pub(crate) mod sorter;
 mod sorting;
 mod window;
+pub(crate) mod work;
 
 use std::sync::Arc;
 
@@ -67,7 +68,7 @@ pub(super) use self::pruning::Pruner;
 pub(super) use self::scan_path::ScanPath;
 pub(super) use self::shared_input::SharedInput;
 pub(super) use self::sizes::reserve;
-pub(super) use self::window::{StreamedWindow, WindowKernels};
+pub(super) use self::window::{StreamedWindow, WindowKernels, shared_partition_keys};
 use crate::error::Result;
 
 /// The consumer of an operator's output, which is called once for each batch.

@@ -11,8 +11,11 @@ use firstlight_compute::budget;
 use super::broadcast_join::BroadcastJoin;
 use super::build_side::BuildSide;
 use super::key_filter::{KeyFilter, column_behind};
-use super::{Expression, Operator, RowBatch, Sink, local};
+use super::{Expression, Operator, RowBatch, Sink, local, work};
 use crate::error::Result;
+
+/// The [`work`] of a step for one row, besides its expressions and its copies.
+const STEP_UNITS: usize = 2;
 
 pub(crate) struct Pipeline {
     steps: Vec<PipelineStep>,
@@ -108,6 +111,7 @@ impl Pipeline {
 }
 
 fn run_steps(steps: &[PipelineStep], rows: RowBatch, sink: Sink<'_>) -> Result<()> {
+    work::spend(|| rows.count * STEP_UNITS)?;
     budget::check()?;
     if rows.count == 0 {
         return Ok(());

@@ -9,12 +9,20 @@ use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, ScalarValue};
 use firstlight_compute::budget;
 
+use super::work;
+
 /// An upper bound below this is good enough, and spares a pass over the rows.
 const NEGLIGIBLE_BYTES: usize = 8 << 20;
 
-/// [`budget::reserve`], for code that returns Arrow's or DataFusion's errors.
+/// [`budget::reserve`], for code that returns Arrow's or DataFusion's errors. The bytes also count as work.
 pub(crate) fn reserve(bytes: usize) -> Result<(), ArrowError> {
+    spend(|| bytes)?;
     budget::reserve(bytes).map_err(|stop| DataFusionError::External(Box::new(stop)).into())
+}
+
+/// The same for [`work::spend`].
+pub(super) fn spend(units: impl FnOnce() -> usize) -> Result<(), ArrowError> {
+    work::spend(units).map_err(|stop| DataFusionError::External(Box::new(stop)).into())
 }
 
 /// The bytes that a copy of some of `array`'s rows would take.

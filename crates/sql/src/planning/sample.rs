@@ -1,7 +1,7 @@
 //! The planning sample: a few blocks of the sampled table, read while a query is being planned.
 //!
-//! Invariant: the blocks are chosen without the job's seed, so decisions made from them are repeatable, unless sampling
-//! [runs out of time](within_time_limit).
+//! Invariant: the blocks are chosen without the job's seed, and a look at them [is given up](within_work_limit) after a
+//! fixed amount of work. So decisions made from them are repeatable.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use firstlight_model::{BlockId, BlockSet};
 
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::Result;
-use crate::operators::{Operator, Pipeline, RowLimit, ScanPath, Sink, local};
+use crate::operators::{Operator, Pipeline, RowBatch, RowLimit, ScanPath, Sink, local, work};
 
 /// Sampling must first read the broadcast tables, so it is skipped when they have more rows than this.
 pub(super) const MAX_BROADCAST_ROWS: u64 = 1 << 20;
@@ -22,14 +22,22 @@ const MAX_ROWS_SEARCHED: u64 = 1 << 22;
 /// The search may continue this far while the match rate so far predicts success.
 const MAX_ROWS_SEARCHED_WHILE_MATCHING: u64 = 1 << 26;
 
-/// The processor time allowed for one use of the sample.
+/// The [`work`] allowed for one use of the sample.
+const WORK_MAX: usize = 1 << 29;
+
+/// The processor time allowed instead, for a use that cannot show in the exact answer.
 const TIME_MAX: Duration = Duration::from_secs(1);
 
-/// The memory allowed for it. A join can fill a node in less than that time, which would refuse the query.
+/// The memory allowed for either. A join can fill a node in less than that time, which would refuse the query.
 const BYTES_MAX: isize = 256 << 20;
 
 /// Runs `look`, or returns `None` if it exceeds those limits. Sampling runs the user's joins and functions, which may
 /// take any time. Such work belongs in the job, where it is visible, distributed and can be cancelled.
+pub(crate) fn within_work_limit<T>(look: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+    budget::within_time_and_memory(Duration::MAX, BYTES_MAX, || work::within(WORK_MAX, look))?.flatten().transpose()
+}
+
+/// The same by the clock, for a look that only sizes a job or checks it.
 pub(crate) fn within_time_limit<T>(look: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
     budget::within_time_and_memory(TIME_MAX, BYTES_MAX, look)?.transpose()
 }
@@ -66,7 +74,10 @@ impl PlanningSample {
     /// Sends `sink` the rows of a block that pass the row-wise operators.
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<()> {
         let batches = self.split.path.table.read(block, &self.split.path.columns)?.batches;
-        batches.into_iter().try_for_each(|batch| self.pipeline.run(batch.into(), sink))
+        batches.into_iter().map(RowBatch::from).try_for_each(|rows| {
+            work::spend(|| rows.copied_bytes())?;
+            self.pipeline.run(rows, sink)
+        })
     }
 }
 
@@ -82,7 +93,7 @@ fn broadcast_rows(plan: &LogicalPlan, split: &PlanSplit) -> Result<u64> {
 /// The blocks that a job must read. Any matching rows satisfy `SELECT ... WHERE ... LIMIT 10`, so if the first few
 /// blocks have enough, the job reads only those.
 pub(crate) fn needed_blocks(plan: &LogicalPlan, split: &PlanSplit) -> Result<BlockSet> {
-    within_time_limit(|| search_for_limit(plan, split))?.map_or_else(|| split.needed_blocks(), Ok)
+    within_work_limit(|| search_for_limit(plan, split))?.map_or_else(|| split.needed_blocks(), Ok)
 }
 
 fn search_for_limit(plan: &LogicalPlan, split: &PlanSplit) -> Result<BlockSet> {

@@ -10,5 +10,17 @@ mod frames;
 mod kernels;
 mod streamed;
 
+use datafusion::logical_expr::{Expr, Window};
+
 pub(crate) use self::kernels::WindowKernels;
 pub(crate) use self::streamed::StreamedWindow;
+
+/// The `PARTITION BY` keys that all of a window operator's functions have in common.
+pub(crate) fn shared_partition_keys(window: &Window) -> Vec<Expr> {
+    let partitions = window.window_expr.iter().map(|function| match function.clone().unalias_nested().data {
+        Expr::WindowFunction(call) => call.params.partition_by,
+        _ => Vec::new(),
+    });
+    let shared = partitions.reduce(|shared, keys| shared.into_iter().filter(|key| keys.contains(key)).collect());
+    shared.unwrap_or_default()
+}

@@ -28,7 +28,7 @@ use firstlight_model::{Failure, Plan};
 
 use self::filters::{folded, rows_read_by, with_filter};
 use self::join_keys::may_prune_by;
-use super::sample::{MAX_BROADCAST_ROWS, within_time_limit};
+use super::sample::{MAX_BROADCAST_ROWS, within_work_limit};
 use crate::analysis::split::broadcast_paths;
 use crate::error::{Error, Result};
 use crate::language::{Query, Tables};
@@ -54,7 +54,7 @@ impl Constants {
             return Ok((query, Constants::default()));
         }
         let mut walk = Walk { constants: Constants::default(), places: 0, may_read: true };
-        Ok(match within_time_limit(|| walk.rewrite(query.plan.clone()))? {
+        Ok(match within_work_limit(|| walk.rewrite(query.plan.clone()))? {
             Some(plan) if !walk.constants.values.is_empty() => (Query { plan, ..query }, walk.constants),
             _ => (query, Constants::default()),
         })

@@ -1,4 +1,4 @@
-//! Cost-based rewrites of a batch query's joins: their [`order`], and then [`reduction`] by semi joins.
+//! Cost-based rewrites of a batch query's joins: their [`order`], their [`reduction`] by semi joins, and [`top_rows`].
 //!
 //! Invariant: the rewritten query has the same rows, and fails on no more inputs. It depends only on the query, its tables'
 //! indexes and the `small_rows` option, so every node derives it and the stored plan need not describe it. A continuous query is
@@ -8,6 +8,7 @@ mod graph;
 mod order;
 pub(crate) mod reduction;
 mod search;
+mod top_rows;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::LogicalPlan;
@@ -31,7 +32,8 @@ pub(crate) fn optimised(query: Query, options: &Options) -> Result<Query> {
         return Ok(query);
     }
     let limits = SizeLimits::of(options);
-    Ok(Query { plan: reduction::apply(order::apply(query.plan, limits)?, limits)?, ..query })
+    let plan = reduction::apply(order::apply(query.plan, limits)?, limits)?;
+    Ok(Query { plan: top_rows::apply(plan, limits)?, ..query })
 }
 
 /// The scans in `plan`, without the operators above them. Those in subqueries are left out.

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{JoinConstraint, JoinType, NullEquality};
-use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, Projection, ident};
+use datafusion::common::{DFSchema, JoinConstraint, JoinType, NullEquality};
 use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, Projection, ident};
 use firstlight_compute::budget;
 
 use super::{largest_table, scans_in};
@@ -76,8 +76,7 @@ fn reduce_side(join: &Join, side: usize, limits: SizeLimits) -> Result<Arc<Logic
     Ok(own)
 }
 
-/// The keys by which rows of this `side` of `join` may be dropped early, each with the other side's. Floats are left out,
-/// since their zeros and NaNs match by rules of their own.
+/// The keys by which rows of this `side` of `join` may be dropped early, each with the other side's.
 pub(crate) fn reducible_keys(join: &Join, side: usize) -> Vec<(&Expr, &Expr)> {
     use JoinType::{Full, Left, LeftAnti, LeftMark, Right, RightAnti, RightMark};
     let keeps_unmatched = matches!(
@@ -87,13 +86,7 @@ pub(crate) fn reducible_keys(join: &Join, side: usize) -> Vec<(&Expr, &Expr)> {
     if keeps_unmatched || join.null_aware || join.null_equality == NullEquality::NullEqualsNull {
         return Vec::new();
     }
-    let is_plain = |key: &Expr, side: usize| {
-        let (schema, bare) =
-            ([&join.left, &join.right][side].schema(), if let Expr::Cast(it) = key { &it.expr } else { key });
-        let has_plain_type =
-            |it: &Expr| it.get_type(schema).is_ok_and(|it| !it.is_floating() && !it.is_nested() && !it.is_null());
-        bare.try_as_col().is_some() && !can_fail(key, schema) && has_plain_type(key)
-    };
+    let is_plain = |key: &Expr, side: usize| is_plain_key(key, [&join.left, &join.right][side].schema());
     let pairs = keys_of(join, side).zip(keys_of(join, 1 - side));
     pairs.filter(|(own, other)| is_plain(own, side) && is_plain(other, 1 - side)).collect()
 }
@@ -152,7 +145,7 @@ fn reduced_along(plan: LogicalPlan, way: &[usize], key: &Expr, keys: LogicalPlan
 
 /// The inputs from which `node` takes the values of `key`, row by row or group by group, each with the key there. A key is a
 /// column, or a cast of one.
-fn inputs_with(node: &LogicalPlan, key: &Expr) -> Vec<(usize, Expr)> {
+pub(super) fn inputs_with(node: &LogicalPlan, key: &Expr) -> Vec<(usize, Expr)> {
     let column = key.column_refs().into_iter().next();
     let Some(place) = column.and_then(|column| node.schema().maybe_index_of_column(column)) else { return Vec::new() };
     let over = |source: Expr| {
@@ -211,15 +204,27 @@ fn fewest_keys<'a>(
     below.filter(|below| below.2 <= keys).or_else(|| Some((plan, key.clone(), keys)))
 }
 
-/// Whether `source` has the same rows wherever it is evaluated, and costs little beside a table of so many `rows`.
+/// Whether `source` may be evaluated again, and costs little beside a table of so many `rows`.
 fn is_affordable(source: &LogicalPlan, rows: u64, limits: SizeLimits) -> bool {
+    let scans = scans_in(source);
+    scans.iter().map(ScanPath::table_rows).sum::<u64>() * ROWS_PER_ROW_READ <= rows
+        && scans.iter().all(|scan| limits.holds_in_stages(scan))
+        && is_repeatable(source)
+}
+
+/// Whether `plan` only scans, filters and joins by keys, and so has the same rows wherever it is evaluated.
+pub(super) fn is_repeatable(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Filter, Projection, SubqueryAlias, TableScan};
     let is_other = |node: &LogicalPlan| match node {
         LogicalPlan::Join(join) => Ok(join.on.is_empty()),
         _ => Ok(!matches!(node, Filter(_) | Projection(_) | SubqueryAlias(_) | TableScan(_))),
     };
-    let scans = scans_in(source);
-    scans.iter().map(ScanPath::table_rows).sum::<u64>() * ROWS_PER_ROW_READ <= rows
-        && scans.iter().all(|scan| limits.holds_in_stages(scan))
-        && matches!((source.exists(is_other), has_subquery(source)), (Ok(false), Ok(false)))
+    matches!((plan.exists(is_other), has_subquery(plan)), (Ok(false), Ok(false)))
+}
+
+/// Whether `key` is a column, or a safe cast of one. Floats do not count, since their zeros and NaNs match by rules of their own.
+pub(super) fn is_plain_key(key: &Expr, schema: &DFSchema) -> bool {
+    let bare = if let Expr::Cast(cast) = key { &cast.expr } else { key };
+    let has_plain_type = key.get_type(schema).is_ok_and(|it| !it.is_floating() && !it.is_nested() && !it.is_null());
+    bare.try_as_col().is_some() && !can_fail(key, schema) && has_plain_type
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the choice depends on the query, its tables and the `small_rows` option, and not on the seed or the
 //! cluster, so neither can change the order of an answer's rows. A query that is too costly to
-//! [sample](within_time_limit) is assumed to be large.
+//! [sample](within_work_limit) is assumed to be large.
 
 use std::cmp::Reverse;
 
@@ -10,15 +10,14 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_compute::Page;
 use firstlight_model::{Options, Plan};
 
-use super::planner::shared_partition_keys;
 use super::value_lists::{VALUE, counted_values, ranked_values};
 use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::language::count_distinct::may_have_long_lists;
-use crate::operators::{Grouping, Operator, Pipeline, ScanPath, Sink};
-use crate::planning::sample::{PlanningSample, within_time_limit};
+use crate::operators::{Grouping, Operator, Pipeline, ScanPath, Sink, shared_partition_keys};
+use crate::planning::sample::{PlanningSample, within_work_limit};
 
 /// The most distinct values that one group may list. Capture-recapture overcounts values that recur only in nearby
 /// blocks several times over, so this is generous.
@@ -73,8 +72,12 @@ pub(super) fn sampled_path(plan: &LogicalPlan, options: &Options) -> Option<Scan
 /// Whether the table's rows go straight to a window function that stages could spread, and are too many for one node.
 fn overloads_window(path: &ScanPath, options: &Options) -> bool {
     let barrier = path.operators.get(path.row_wise().len()).map(|operator| &operator.plan);
-    matches!(barrier, Some(LogicalPlan::Window(window)) if !shared_partition_keys(window).is_empty())
-        && !SizeLimits::of(options).holds_in_a_window(path)
+    barrier.is_some_and(is_partitioned_window)
+        && path.rows_in(&path.needed_blocks()) > SizeLimits::of(options).rows_in_a_window(&path.schema)
+}
+
+fn is_partitioned_window(node: &LogicalPlan) -> bool {
+    matches!(node, LogicalPlan::Window(window) if !shared_partition_keys(window).is_empty())
 }
 
 /// The branches of a union that are sampled in place of the largest table, which is one of them. It may be small.
@@ -93,7 +96,7 @@ fn gathers_unions(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let unions = split.on_coordinator.iter().filter(|operator| operator.is_union());
     let branches = Vec::from_iter(unions.flat_map(|union| union.plan.inputs()));
     let look = || branches.iter().try_fold(true, |all, branch| Ok(all && has_few_rows(branch)?));
-    Ok(!branches.is_empty() && within_time_limit(look)?.unwrap_or(false))
+    Ok(!branches.is_empty() && within_work_limit(look)?.unwrap_or(false))
 }
 
 fn has_few_rows(branch: &LogicalPlan) -> Result<bool> {
@@ -128,7 +131,9 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     }
     let overloads_coordinator = may_overload_coordinator(&split, options)?;
     let regroups = split.regrouping.as_ref().is_some_and(|node| !node.group_expr.is_empty());
-    let small = size_limits.rows_in_stages();
+    // Stages would cost an estimated query its intervals, so its window keeps the higher limit.
+    let window = split.on_coordinator.iter().find(|it| is_partitioned_window(&it.plan) && !split.is_estimated());
+    let small = window.map_or(size_limits.rows_in_stages(), |it| size_limits.rows_in_a_window(it.input().schema()));
     if !(overloads_coordinator || regroups) || split.path.rows_in(&split.needed_blocks()?) <= small {
         return Ok(false);
     }
@@ -140,15 +145,14 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
         let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(false) };
         Ok(groups_reaching_coordinator(&planning_sample)? > small)
     };
-    Ok(within_time_limit(look)?.unwrap_or(true))
+    Ok(within_work_limit(look)?.unwrap_or(true))
 }
 
 /// Whether the coordinator would run, on an unlimited number of rows, an operator that stages could distribute.
 pub(super) fn may_overload_coordinator(split: &PlanSplit, options: &Options) -> Result<bool> {
     let can_be_spread = |operator: &Operator| match &operator.plan {
-        LogicalPlan::Window(window) => !shared_partition_keys(window).is_empty(),
         LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Union(_) | LogicalPlan::Unnest(_) => true,
-        _ => false,
+        other => is_partitioned_window(other),
     };
     let does_more_than_merge = options.output.is_some() || split.on_coordinator.iter().any(can_be_spread);
     Ok(does_more_than_merge && !split.is_limited()?)
@@ -166,7 +170,7 @@ fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     if !lists(&node).any(|(value, _)| is_suspect(&value)) {
         return Ok(false);
     }
-    Ok(within_time_limit(|| sees_long_lists(plan, options))?.unwrap_or(true))
+    Ok(within_work_limit(|| sees_long_lists(plan, options))?.unwrap_or(true))
 }
 
 /// The expressions whose values an aggregate keeps in lists, each with the longest list allowed.

@@ -14,7 +14,7 @@ use super::pushdown;
 use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
-use crate::operators::{Operator, RowLimit, ScanPath, placeholder, renaming, with_inputs};
+use crate::operators::{Operator, RowLimit, ScanPath, placeholder, renaming, shared_partition_keys, with_inputs};
 use crate::staged::broadcast;
 use crate::staged::physical_plan::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
 
@@ -324,16 +324,6 @@ fn union(inputs: &[Relation], schema: &DFSchemaRef) -> Result<Fragment> {
         union.branches.extend(input.branches);
     }
     Ok(union)
-}
-
-/// The `PARTITION BY` keys that all of a window operator's functions have in common.
-pub(super) fn shared_partition_keys(window: &Window) -> Vec<Expr> {
-    let partitions = window.window_expr.iter().map(|function| match function.clone().unalias_nested().data {
-        Expr::WindowFunction(call) => call.params.partition_by,
-        _ => Vec::new(),
-    });
-    let shared = partitions.reduce(|shared, keys| shared.into_iter().filter(|key| keys.contains(key)).collect());
-    shared.unwrap_or_default()
 }
 
 /// How many of a branch's operators a map task can run: those before the first that reads a stage.
