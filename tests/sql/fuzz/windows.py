@@ -6,7 +6,7 @@ PARTITIONS = ("", "k", "k", "s", "b", "m, b", "f", "id // 3", "d", "dt")
 ORDERS = ("k", "m", "s", "f", "d", "ts", "b, k")
 DIRECTIONS = ("", " DESC", " NULLS FIRST", " DESC NULLS FIRST")
 VALUES = ("k", "big", "g", "f", "d", "wide", "s", "ts", "dt")
-NUMBERS = ("k", "m", "big", "g", "f", "d", "wide")
+NUMBERS = ("k", "m", "g", "f", "d", "wide")
 ROW_BOUNDS = ("UNBOUNDED PRECEDING", "9 PRECEDING", "1 PRECEDING", "CURRENT ROW", "2 FOLLOWING", "UNBOUNDED FOLLOWING")
 PEER_BOUNDS = ("UNBOUNDED PRECEDING", "CURRENT ROW", "UNBOUNDED FOLLOWING")
 

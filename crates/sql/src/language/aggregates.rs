@@ -12,17 +12,10 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Expr, LogicalPlan, Signature, Volatility};
 
-use super::catalog::FUNCTIONS;
-use super::common_type::{HUGEINT, literal_type};
-use super::{forms, macros, ordered_aggregates};
+use super::casts::HUGEINT;
+use super::common_type::literal_type;
+use super::ordered_aggregates;
 use crate::semantics::rewrite::rewrite_expressions;
-
-/// Whether a function, named in lower case, is an aggregate or a macro that stands for one.
-pub(super) fn is_aggregate(name: &str) -> bool {
-    FUNCTIONS.aggregate.contains_key(name)
-        || macros::AGGREGATES.contains(&name)
-        || forms::aggregates::NAMES.contains(&name)
-}
 
 /// Aliases aggregate arguments by their full text. DataFusion leaves casts and brackets out of column names, and so
 /// would take `sum(x)` and `sum(x::DOUBLE)` for one column.

@@ -5,12 +5,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrowNativeTypeOp, AsArray};
-use arrow::datatypes::{
-    DataType, DurationMicrosecondType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
-    TimeUnit,
-};
-use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Float64Type, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::math::expr_fn::round;
@@ -26,6 +22,7 @@ use super::common_type::{
     self, coerce_alternatives, coerce_key, item_type, keep_whole, literal_type, promote_to_float, widen_decimal,
 };
 use super::functions::conform;
+use super::intervals::LENGTH_OF;
 use super::nanoseconds::{self, has_nanoseconds};
 use super::times::keep_months;
 use super::{builtins, casts, correlation, division, intervals, nested, set_operations, untyped_text};
@@ -289,21 +286,6 @@ fn is_timestamp(data_type: &DataType) -> bool {
 fn is_duration(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Duration(_))
 }
-
-/// A function that converts an interval to a duration, counting a month as 30 days.
-pub(super) static LENGTH_OF: LazyLock<ScalarUDF> = LazyLock::new(|| {
-    let micros = |interval: IntervalMonthDayNano| {
-        let days = i64::from(interval.months) * 30 + i64::from(interval.days);
-        days.mul_checked(MICROSECONDS_IN_DAY)?.add_checked(interval.nanoseconds / 1000)
-    };
-    let length = move |arguments: &[ColumnarValue]| {
-        let intervals = ColumnarValue::values_to_arrays(arguments)?;
-        let intervals = intervals[0].as_primitive::<IntervalMonthDayNanoType>();
-        Ok(ColumnarValue::Array(Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(micros)?)))
-    };
-    let (from, to) = (DataType::Interval(IntervalUnit::MonthDayNano), DataType::Duration(TimeUnit::Microsecond));
-    create_udf("length_of", vec![from], to, Volatility::Immutable, Arc::new(length))
-});
 
 static ROUND_TO_EVEN: LazyLock<ScalarUDF> = LazyLock::new(|| {
     let round = |arguments: &[ColumnarValue]| {

@@ -74,3 +74,5 @@ pub(super) fn item_of(data_type: &DataType) -> Option<&DataType> {
         _ => None,
     }
 }
+
+pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);

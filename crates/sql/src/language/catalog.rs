@@ -12,19 +12,15 @@ use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSou
 use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_model::api::Continuation;
-use firstlight_storage::tables::Table;
 
 use super::continued::ContinuedTable;
 use super::hidden_columns::is_hidden;
 use super::{
-    aggregates, arithmetic, builtins, common_type, early_types, formats, forms, generators, group_by_all, instants,
-    interval_product, long_decimals, match_count, members, numeric, plan_limits, times, untyped_text,
+    aggregates, arithmetic, builtins, casts, early_types, formats, forms, generators, group_by_all, instants,
+    interval_product, long_decimals, macros, match_count, members, numeric, plan_limits, times, untyped_text,
 };
 use crate::error::Error;
-use crate::semantics::{CONFIG, CatalogTable};
-
-/// Tables by their lower-case names in the catalog.
-pub type Tables = BTreeMap<String, Arc<Table>>;
+use crate::semantics::{CONFIG, CatalogTable, Tables};
 
 /// The function registry. It is built once for the process, since that takes longer than planning a query.
 pub(super) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(Functions::new);
@@ -278,9 +274,16 @@ impl TypePlanner for DuckDbTypes {
             {
                 return Ok(Some(long_decimals::written_type()));
             }
-            ast::DataType::HugeInt => common_type::HUGEINT,
+            ast::DataType::HugeInt => casts::HUGEINT,
             _ => return Ok(None),
         };
         Ok(Some(Arc::new(Field::new("", data_type, true))))
     }
+}
+
+/// Whether a function, named in lower case, is an aggregate or a macro that stands for one.
+pub(super) fn is_aggregate(name: &str) -> bool {
+    FUNCTIONS.aggregate.contains_key(name)
+        || macros::AGGREGATES.contains(&name)
+        || forms::aggregates::NAMES.contains(&name)
 }

@@ -11,7 +11,7 @@ use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use chrono::Utc;
 
-use super::conversion::{Offset, dropped_fractions, with_two_digits};
+use super::time_spellings::{Offset, dropped_fractions, with_two_digits};
 use super::zones::ticks_in_a_second;
 
 /// The text that Arrow is to read as a `TIME`: the clock alone, with no date before it or zone after it.

@@ -14,10 +14,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use firstlight_storage::tables::sql_type_name;
 
-use super::casts::item_of;
+use super::casts::{HUGEINT, item_of};
 use super::nanoseconds;
-
-pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 
 /// Whether these are integers that only a `HUGEINT` can all hold. DataFusion would take a `DECIMAL` for them.
 pub(super) fn need_hugeint(types: &[&DataType]) -> bool {

@@ -11,7 +11,8 @@ use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 
-use super::common_type::{HUGEINT, need_hugeint};
+use super::casts::HUGEINT;
+use super::common_type::need_hugeint;
 use super::kernel::{kernel, stand_in};
 
 /// A query cannot name this function, since its names are in lower case.

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Val
 
 use super::rows::is_row;
 use super::walk::{visit_expressions, visit_expressions_mut};
-use super::{aggregates, macros};
+use super::{catalog, snippets};
 use crate::error::{Error, Result};
 
 /// Rewrites those keys of `select` as plain ones. Names must be in lower case by now.
@@ -73,7 +73,7 @@ fn has_only_aggregates_and_constants(projection: &[SelectItem]) -> bool {
         visit_expressions(item, |expr| if test(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
             .is_break()
     };
-    let is_aggregate = |expr: &Expr| matches!(expr, Expr::Function(call) if call.over.is_none() && aggregates::is_aggregate(&macros::last_part(&call.name)));
+    let is_aggregate = |expr: &Expr| matches!(expr, Expr::Function(call) if call.over.is_none() && catalog::is_aggregate(&snippets::last_part(&call.name)));
     let is_column = |expr: &Expr| matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
     let is_subquery = |expr: &Expr| matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
     let is_expression =

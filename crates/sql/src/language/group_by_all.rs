@@ -14,7 +14,7 @@ use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Projection,
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Statement, Value};
 
 use super::kernel::stand_in;
-use super::{macros, selects};
+use super::{selects, snippets};
 
 /// A query cannot name this function, since its names are in lower case.
 const MARK: &str = "GROUP_BY_ALL";
@@ -24,11 +24,11 @@ pub(super) fn function() -> Arc<ScalarUDF> {
 }
 
 pub(super) fn mark(statement: &mut Statement) -> crate::error::Result<()> {
-    let call = macros::parse(&format!("\"{MARK}\"($1)"))?;
+    let call = snippets::parse(&format!("\"{MARK}\"($1)"))?;
     selects::for_each_select(statement, |select, _| {
         if matches!(select.group_by, GroupByExpr::All(_)) {
             let condition = select.having.take().unwrap_or_else(|| ast::Expr::value(Value::Boolean(true)));
-            select.having = Some(macros::substitute(call.clone(), &[&condition]));
+            select.having = Some(snippets::substitute(call.clone(), &[&condition]));
         }
     });
     Ok(())

@@ -10,7 +10,8 @@ use datafusion::sql::sqlparser::ast::{
 use firstlight_model::stream::HIDDEN_COLUMN;
 
 use super::walk::walk_mut;
-use super::{Tables, macros, using};
+use super::{snippets, using};
+use crate::semantics::Tables;
 
 /// Adds an `EXCLUDE` to each `*` that covers a hidden column. Names must be in lower case by now.
 pub(super) fn exclude_from_stars(statement: &mut Statement, tables: &Tables) {
@@ -48,7 +49,7 @@ impl Stars<'_> {
     }
 
     fn hidden_of(&self, table: &ObjectName) -> Option<(String, String)> {
-        let name = macros::last_part(table);
+        let name = snippets::last_part(table);
         let mut subqueries = self.scopes.iter().flat_map(|(names, visited)| names.iter().take(*visited));
         let is_subquery = table.0.len() == 1 && subqueries.any(|it| *it == name);
         let last = self.tables.get(&name)?.schema().fields().last()?;
@@ -79,7 +80,7 @@ impl VisitorMut for Stars<'_> {
                 match item {
                     SelectItem::Wildcard(star) => exclude(star, &column),
                     SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), star)
-                        if macros::last_part(table) == qualifier =>
+                        if snippets::last_part(table) == qualifier =>
                     {
                         exclude(star, &column);
                     }
@@ -93,7 +94,7 @@ impl VisitorMut for Stars<'_> {
 
 fn exclude(star: &mut WildcardAdditionalOptions, column: &str) {
     let mut excluded = using::take_excluded(star);
-    excluded.retain(|name| macros::last_part(name) != column);
+    excluded.retain(|name| snippets::last_part(name) != column);
     excluded.push(Ident::with_quote('"', column).into());
     star.opt_exclude = Some(ExcludeSelectItem::Multiple(excluded));
 }

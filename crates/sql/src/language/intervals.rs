@@ -4,12 +4,18 @@
 //! therefore use their lengths. Grouping or joining by them is refused, because a group would have no single spelling
 //! to show. The difference of two timestamps is a plain duration, and needs none of this.
 
-use arrow::datatypes::DataType;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrowNativeTypeOp, AsArray};
+use arrow::datatypes::{
+    DataType, DurationMicrosecondType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, SortExpr};
-
-use super::arithmetic::LENGTH_OF;
+use datafusion::logical_expr::{
+    ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, ScalarUDF, SortExpr, Volatility, create_udf,
+};
 
 /// Replaces each sort key that is an interval with its length.
 pub(super) fn sort_by_length(keys: &mut [SortExpr], schema: &DFSchema) {
@@ -75,3 +81,18 @@ fn check_keys<'a>(keys: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) -
 fn is_interval(expr: &Expr, schema: &DFSchema) -> bool {
     matches!(expr.get_type(schema), Ok(DataType::Interval(_)))
 }
+
+/// A function that converts an interval to a duration, counting a month as 30 days.
+pub(super) static LENGTH_OF: LazyLock<ScalarUDF> = LazyLock::new(|| {
+    let micros = |interval: IntervalMonthDayNano| {
+        let days = i64::from(interval.months) * 30 + i64::from(interval.days);
+        days.mul_checked(MICROSECONDS_IN_DAY)?.add_checked(interval.nanoseconds / 1000)
+    };
+    let length = move |arguments: &[ColumnarValue]| {
+        let intervals = ColumnarValue::values_to_arrays(arguments)?;
+        let intervals = intervals[0].as_primitive::<IntervalMonthDayNanoType>();
+        Ok(ColumnarValue::Array(Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(micros)?)))
+    };
+    let (from, to) = (DataType::Interval(IntervalUnit::MonthDayNano), DataType::Duration(TimeUnit::Microsecond));
+    create_udf("length_of", vec![from], to, Volatility::Immutable, Arc::new(length))
+});

@@ -13,7 +13,8 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, WindowFunctionDefinition};
 
 use super::aggregates::percentile_of_decimals;
-use super::common_type::{HUGEINT, leaf_of};
+use super::casts::HUGEINT;
+use super::common_type::leaf_of;
 use super::provenance::{Source, in_inputs, sources};
 use crate::semantics::rewrite::rewrite_expressions;
 

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Select};
 
-use super::macros;
+use super::snippets;
 use super::walk::{visit_expressions, visit_expressions_mut};
 use crate::error::Result;
 
@@ -32,9 +32,9 @@ pub(super) fn number_unnests(select: &mut Select) -> Result<()> {
     let mut lists = Vec::new();
     let _: ControlFlow<()> = visit_expressions(&select.projection, |expr| {
         if let Expr::Function(call) = expr
-            && macros::last_part(&call.name) == "unnest"
+            && snippets::last_part(&call.name) == "unnest"
         {
-            lists.extend(macros::plain_arguments(call).into_iter().flatten().cloned());
+            lists.extend(snippets::plain_arguments(call).into_iter().flatten().cloned());
         }
         ControlFlow::Continue(())
     });
@@ -44,14 +44,14 @@ pub(super) fn number_unnests(select: &mut Select) -> Result<()> {
     let outlines = Vec::from_iter(lists.iter().map(outline));
     let visited = visit_expressions_mut(select, |expr| {
         if let Expr::Function(call) = expr
-            && macros::last_part(&call.name) == "unnest"
+            && snippets::last_part(&call.name) == "unnest"
             && let FunctionArguments::List(arguments) = &mut call.args
             && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(list))] = &mut arguments.args[..]
             && let Some(number) = lists.iter().position(|other| other == list)
             && outlines[..number].contains(&outlines[number])
         {
-            let wrapper = macros::parse(&format!("CASE WHEN 'UNNEST{number}' IS NOT NULL THEN $1 END"));
-            *list = macros::substitute(wrapper.map_or_else(ControlFlow::Break, ControlFlow::Continue)?, &[list]);
+            let wrapper = snippets::parse(&format!("CASE WHEN 'UNNEST{number}' IS NOT NULL THEN $1 END"));
+            *list = snippets::substitute(wrapper.map_or_else(ControlFlow::Break, ControlFlow::Continue)?, &[list]);
         }
         ControlFlow::Continue(())
     });

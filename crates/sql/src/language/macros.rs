@@ -1,17 +1,11 @@
 //! Functions that analysts know from DuckDB, written in terms of DataFusion's.
 
-use std::ops::ControlFlow;
-
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, Query, Value,
-};
-use datafusion::sql::sqlparser::dialect::DuckDbDialect;
-use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Function, Value};
 use firstlight_model::SqlEdition;
 
 use super::forms::dates::BARE_UNIT;
+use super::snippets::{last_part, parse, plain_arguments, substitute};
 use super::untyped_text::TIME_BESIDE;
-use super::walk::visit_expressions_mut;
 use crate::error::Result;
 
 /// The macros that stand for aggregates.
@@ -139,41 +133,4 @@ pub(super) fn any_in_list(value: &Expr, comparison: &BinaryOperator, list: &Expr
     let definition =
         if edition == SqlEdition::First { definition } else { format!("({definition} AND array_length($2) <> 0)") };
     Ok(substitute(parse(&definition)?, &[value, list]))
-}
-
-/// Puts the arguments in the places of `$1`, `$2` and so on.
-pub(super) fn substitute(mut expansion: Expr, arguments: &[&Expr]) -> Expr {
-    let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |expr| {
-        if let Expr::Value(literal) = expr
-            && let Value::Placeholder(name) = &literal.value
-            && let Some((argument, _)) = arguments.iter().zip(1..).find(|(_, number)| *name == format!("${number}"))
-        {
-            *expr = Expr::Nested(Box::new((*argument).clone()));
-        }
-        ControlFlow::Continue(())
-    });
-    expansion
-}
-
-/// The arguments of a call, if they are all expressions, with no names or clauses.
-pub(super) fn plain_arguments(call: &Function) -> Option<Vec<&Expr>> {
-    let FunctionArguments::List(list) = &call.args else { return None };
-    let arguments = list.args.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
-        _ => None,
-    });
-    arguments.collect::<Option<_>>().filter(|_| list.duplicate_treatment.is_none() && list.clauses.is_empty())
-}
-
-/// A name without its qualifiers and quotes.
-pub(super) fn last_part(name: &ObjectName) -> String {
-    name.0.last().and_then(|part| part.as_ident()).map(|ident| ident.value.clone()).unwrap_or_default()
-}
-
-pub(super) fn parse_query(query: &str) -> Result<Box<Query>> {
-    Ok(Parser::new(&DuckDbDialect).try_with_sql(query)?.parse_query()?)
-}
-
-pub(super) fn parse(expression: &str) -> Result<Expr> {
-    Ok(Parser::new(&DuckDbDialect).try_with_sql(expression)?.parse_expr()?)
 }

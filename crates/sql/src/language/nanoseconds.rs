@@ -11,7 +11,7 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, cast};
 
-use super::common_type::HUGEINT;
+use super::casts::HUGEINT;
 use super::correlation::has_subquery;
 use super::kernel::kernel;
 

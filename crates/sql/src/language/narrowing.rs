@@ -10,7 +10,8 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use super::conversion::{Offset, own_cast};
+use super::conversion::own_cast;
+use super::time_spellings::Offset;
 use crate::semantics::rewrite::rewrite_expressions;
 
 #[derive(Debug)]

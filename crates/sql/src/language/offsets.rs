@@ -20,9 +20,10 @@ use firstlight_model::stream::TIMING_COLUMN;
 use firstlight_storage::tables::Format;
 
 use super::casts::item_of;
-use super::conversion::{self, Offset, own_cast};
+use super::conversion::{self, own_cast};
 use super::correlation::has_subquery;
 use super::provenance::{self, Source};
+use super::time_spellings::Offset;
 use super::{WINDOWED, nanoseconds};
 use crate::semantics::CatalogTable;
 use crate::semantics::rewrite::rewrite_expressions;

@@ -16,7 +16,8 @@ use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, TableFactor};
 use firstlight_compute::budget;
 
 use super::dependencies;
-use super::text_limits::TYPE_DEPTH_MAX;
+
+pub(super) const TYPE_DEPTH_MAX: usize = 32;
 
 /// The fields in one column's type, at all levels, or the items in one value of a fixed size.
 const TYPE_PARTS_MAX: u64 = 10_000;

@@ -21,10 +21,10 @@ use datafusion::logical_expr::{
 use firstlight_model::TimeZone;
 
 use super::casts::item_of;
-use super::conversion::has_offset;
 use super::formats;
 use super::kernel::kernel;
 use super::nanoseconds::COUNTED;
+use super::time_spellings::has_offset;
 use super::times::{self, INTERVAL};
 use super::zones::{Zone, at_time_zone, converted_type, from_ticks, offset_text, out_of_range, ticks};
 use crate::semantics::rewrite::rewrite_expressions;

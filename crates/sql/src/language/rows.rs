@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::walk::visit_expressions_mut;
-use super::{macros, text_limits, using};
+use super::{snippets, text_limits, using};
 use crate::error::{Error, Result};
 
 /// The most fields in a compared row, since each one nests the comparison a level deeper.
@@ -100,7 +100,7 @@ fn fields_of(expr: &Expr) -> Option<Vec<&Expr>> {
     let fields: Vec<&Expr> = match expr {
         Expr::Nested(inner) => return fields_of(inner),
         Expr::Tuple(fields) => fields.iter().collect(),
-        Expr::Function(call) if call.name.to_string() == "row" => macros::plain_arguments(call)?,
+        Expr::Function(call) if call.name.to_string() == "row" => snippets::plain_arguments(call)?,
         _ => return None,
     };
     (!fields.is_empty()).then_some(fields)
@@ -143,7 +143,7 @@ fn take_counted_tables(clauses: &mut impl VisitMut) -> BTreeSet<Ident> {
             && let [FunctionArg::Unnamed(argument)] = &mut list.args[..]
             && let FunctionArgExpr::QualifiedWildcard(name) = argument
         {
-            let table = Ident::with_quote_and_span('"', name.span(), macros::last_part(name));
+            let table = Ident::with_quote_and_span('"', name.span(), snippets::last_part(name));
             *argument = FunctionArgExpr::Expr(Expr::CompoundIdentifier(vec![table.clone(), marker_of(&table)]));
             tables.insert(table);
         }
@@ -160,7 +160,7 @@ fn add_markers(tables: &mut TableWithJoins, counted: &mut BTreeSet<Ident>) -> Re
         }
         let name = using::name_of(factor).map(|name| Ident::with_quote('"', &name.value));
         let Some(name) = name.filter(|name| counted.remove(name)) else { continue };
-        let mut subquery = macros::parse_query(&format!("SELECT *, true AS {}", marker_of(&name)))?;
+        let mut subquery = snippets::parse_query(&format!("SELECT *, true AS {}", marker_of(&name)))?;
         if let SetExpr::Select(select) = &mut *subquery.body {
             select.from.push(TableWithJoins { relation: factor.clone(), joins: Vec::new() });
         }

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier,
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::common_type::widened;
-use super::syntax::parse_query;
+use super::parser::parse_query;
 
 /// Puts the left side of an `INTERSECT ALL` or `EXCEPT ALL` in a subquery if it is distinct. Otherwise its plan would be
 /// that of the same operation without `ALL`, which drops copies after its sides are widened, and not before.

@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::lookalikes::outline;
 use super::walk::{visit_expressions, walk, walk_mut};
-use super::{aggregates, macros, syntax, using};
+use super::{catalog, parser, snippets, using};
 
 /// The prefix of the columns that only hold a sort's keys. The query's own names are in lower case.
 const SORT_KEY: &str = "SORT_KEY";
@@ -68,7 +68,7 @@ pub(super) fn hide_keys(query: &mut Query, columns: &mut Vec<Column>) {
         return;
     }
     let text = format!("SELECT * EXCLUDE ({}) FROM (SELECT 1) AS \"SORTED\"", keys.join(", "));
-    if let Ok(mut outer) = syntax::parse_query(&DuckDbDialect, &text)
+    if let Ok(mut outer) = parser::parse_query(&DuckDbDialect, &text)
         && let SetExpr::Select(select) = &mut *outer.body
         && let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation
     {
@@ -226,7 +226,7 @@ fn alike(left: &Expr, right: &Expr) -> bool {
 }
 
 fn is_aggregate(expr: &Expr) -> bool {
-    matches!(expr, Expr::Function(call) if call.over.is_none() && aggregates::is_aggregate(&macros::last_part(&call.name)))
+    matches!(expr, Expr::Function(call) if call.over.is_none() && catalog::is_aggregate(&snippets::last_part(&call.name)))
 }
 
 /// A subquery's aggregates are its own, and do not count.

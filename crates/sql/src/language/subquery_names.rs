@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{Expr, Query, SetExpr, Statement, TableFact
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::walk::{visit_expressions, visit_expressions_mut, walk, walk_mut};
-use super::{macros, syntax};
+use super::{parser, snippets};
 use crate::error::{Error, Result};
 
 const TAG: &str = "'SUBQUERY";
@@ -56,7 +56,7 @@ impl VisitorMut for SortedBy {
         let Some(number) = self.numbers.get(&subquery.to_string()) else { return ControlFlow::Continue(()) };
         let text = format!("SELECT * FROM (SELECT 1) AS \"RENAMED\" (\"SUBQUERY{number}\")");
         let mut outer =
-            syntax::parse_query(&DuckDbDialect, &text).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+            parser::parse_query(&DuckDbDialect, &text).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
         if let SetExpr::Select(select) = &mut *outer.body
             && let TableFactor::Derived { subquery: inner, .. } = &mut select.from[0].relation
         {
@@ -91,8 +91,8 @@ pub(super) fn number(statement: &mut Statement) -> Result<()> {
         }
         let next = numbers.len();
         let number = numbers.entry(expr.to_string()).or_insert(next);
-        let wrapper = macros::parse(&format!("CASE WHEN {TAG}{number}' IS NOT NULL THEN $1 END"));
-        *expr = macros::substitute(wrapper.map_or_else(ControlFlow::Break, ControlFlow::Continue)?, &[expr]);
+        let wrapper = snippets::parse(&format!("CASE WHEN {TAG}{number}' IS NOT NULL THEN $1 END"));
+        *expr = snippets::substitute(wrapper.map_or_else(ControlFlow::Break, ControlFlow::Continue)?, &[expr]);
         ControlFlow::Continue(())
     });
     visited.break_value().map_or(Ok(()), Err)

@@ -11,18 +11,18 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value, VisitorMut,
     WildcardAdditionalOptions,
 };
-use datafusion::sql::sqlparser::dialect::Dialect;
-use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, Tokenizer};
 use firstlight_model::SqlEdition;
 
-use super::allowed::ONLY_QUERIES;
-use super::binder::WrittenAliases;
 use super::forms::dialect::QueryDialect;
+use super::parser::parse_query;
 use super::walk::walk_mut;
+use super::windows::WindowCall;
+use super::written_aliases::WrittenAliases;
 use super::{
-    WindowCall, allowed, conversion, forms, group_by, lookalikes, macros, numeric, rows, set_operations,
-    subquery_names, text_limits, using, windows,
+    allowed, forms, group_by, lookalikes, macros, numeric, rows, set_operations, snippets, subquery_names, text_limits,
+    time_spellings, using, windows,
 };
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
@@ -43,72 +43,6 @@ pub(crate) struct Syntax {
     pub words: HashSet<String>,
     /// The query's `TUMBLE` or `HOP` call, which has been replaced by a table in the statement.
     pub window_call: Option<WindowCall>,
-}
-
-/// Parses `sql`, which must be a single query with its [views](super::views), and small enough to be planned safely.
-pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
-    text_limits::check_text(sql)?;
-    let mut tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
-    text_limits::check_tokens(&tokens)?;
-    refuse_hexadecimal_numbers(&tokens)?;
-    double_equals_in_brackets(&mut tokens);
-    let tokens = forms::rewrite_tokens(spell_out_isnull(tokens));
-    let advice = forms::advice::on_statement(&tokens);
-    let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements();
-    let statements = statements.map_err(|error| advice.unwrap_or_else(|| error.into()))?;
-    text_limits::check_tree(&statements)?;
-    let mut statements = statements.into_iter();
-    match statements.next() {
-        Some(ast::Statement::Query(query)) => super::views::inline(query, statements),
-        Some(_) => Err(Error::refusal(ONLY_QUERIES)),
-        None => Err(Error::refusal("The query is empty; write a SELECT")),
-    }
-}
-
-/// The tokenizer reads the number `0x10` as the BLOB `X'10'`. Only the length of the token's text tells them apart.
-fn refuse_hexadecimal_numbers(tokens: &[TokenWithSpan]) -> Result<()> {
-    for TokenWithSpan { token, span } in tokens {
-        if let Token::HexStringLiteral(digits) = token
-            && span.end.column == span.start.column + ("0x".len() + digits.len()) as u64
-        {
-            let why = format!("Not supported: 0x{digits}; write a number in decimal, or a BLOB as X'{digits}'");
-            return Err(Error::refusal_at(*span, why));
-        }
-    }
-    Ok(())
-}
-
-/// Turns `=` into `==` inside brackets. The parser would take `bool_or(event = 'lost')` for a call with a named
-/// argument, whereas `==` can only be a comparison.
-fn double_equals_in_brackets(tokens: &mut [TokenWithSpan]) {
-    let mut depth = 0;
-    for TokenWithSpan { token, .. } in tokens {
-        match token {
-            Token::LParen => depth += 1,
-            Token::RParen => depth -= 1,
-            Token::Eq if depth > 0 => *token = Token::DoubleEq,
-            _ => {}
-        }
-    }
-}
-
-/// Turns `x ISNULL` into `x IS NULL`. The parser would take the word for an alias.
-fn spell_out_isnull(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let is_word = |token: &Token, wanted: &str| matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(wanted));
-    let (mut spelled, mut may_end_operand) = (Vec::with_capacity(tokens.len()), false);
-    for TokenWithSpan { token, span } in tokens {
-        if may_end_operand && is_word(&token, "isnull") {
-            spelled.extend(["IS", "NULL"].map(|word| TokenWithSpan::new(Token::make_keyword(word), span)));
-            continue;
-        }
-        may_end_operand = match token {
-            Token::Whitespace(_) => may_end_operand,
-            Token::Period | Token::Comma | Token::LParen => false,
-            _ => !["as", "select", "by", "where"].iter().any(|word| is_word(&token, word)),
-        };
-        spelled.push(TokenWithSpan::new(token, span));
-    }
-    spelled
 }
 
 impl Syntax {
@@ -236,7 +170,7 @@ impl VisitorMut for Normalizer {
                     at: None,
                 });
             }
-            self.places.entry(macros::last_part(name).to_lowercase()).or_insert(name.span());
+            self.places.entry(snippets::last_part(name).to_lowercase()).or_insert(name.span());
         }
         ControlFlow::Continue(())
     }
@@ -264,7 +198,7 @@ impl VisitorMut for Normalizer {
             Expr::Value(literal) => match &literal.value {
                 // A literal with an exponent is a DOUBLE. Other literals with a fraction are decimals.
                 Value::Number(digits, _) if digits.contains(['e', 'E']) => {
-                    macros::parse(&format!("CAST('{digits}' AS DOUBLE)")).map(Some)
+                    snippets::parse(&format!("CAST('{digits}' AS DOUBLE)")).map(Some)
                 }
                 _ => Ok(None),
             },
@@ -300,8 +234,8 @@ impl VisitorMut for Normalizer {
                     literal.value = Value::SingleQuotedString(std::mem::take(digits));
                 }
                 // Our own cast keeps the fractions that DataFusion's reading of the literal would drop.
-                let is_whole = conversion::dropped_fractions(text) == Default::default();
-                (!is_whole).then(|| macros::parse(&format!("CAST('{text}' AS INTERVAL)"))).transpose()
+                let is_whole = time_spellings::dropped_fractions(text) == Default::default();
+                (!is_whole).then(|| snippets::parse(&format!("CAST('{text}' AS INTERVAL)"))).transpose()
             }
             // DataFusion would put the sign in front of the interval's text, and so negate only its first part.
             Expr::UnaryOp { op: op @ ast::UnaryOperator::Minus, expr } if matches!(**expr, Expr::Interval(_)) => {
@@ -341,7 +275,7 @@ fn wrap_written_decimals(body: &mut SetExpr) -> Result<()> {
                         .iter()
                         .any(|name| data_type.to_string().starts_with(name))
                 {
-                    *cell = macros::substitute(macros::parse("coalesce($1)")?, &[cell]);
+                    *cell = snippets::substitute(snippets::parse("coalesce($1)")?, &[cell]);
                 }
             }
             Ok(())

@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::plan_limits::check_fixed_size;
+use super::plan_limits::{TYPE_DEPTH_MAX, check_fixed_size};
 use super::walk::walk;
 use crate::error::{Error, Result};
 
@@ -35,7 +35,6 @@ const CALL_DEPTH_MAX: usize = 100;
 /// DataFusion derives the type twice where a call's argument is an operator, which doubles the time at each such level.
 const ALTERNATIONS_MAX: usize = 16;
 
-pub(super) const TYPE_DEPTH_MAX: usize = 32;
 const REPEATS_MAX: usize = 8;
 const COLUMNS_MAX: usize = 2_000;
 const RELATIONS_MAX: usize = 400;

@@ -13,9 +13,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
-use super::syntax::parse_query;
+use super::parser::parse_query;
 use super::walk::visit_own_expressions_mut;
-use super::{macros, selects};
+use super::{selects, snippets};
 use crate::error::{Error, Result};
 
 /// The expression that each merged column's name stands for.
@@ -109,7 +109,7 @@ impl Shared {
                 let left = left.or_insert_with(|| first.map_or_else(|| Expr::Identifier(name.clone()), of));
                 if keeps_right {
                     let right = of(name_of(&join.relation).ok_or_else(refusal)?);
-                    *left = macros::parse(&format!("coalesce({left}, {right})"))?;
+                    *left = snippets::parse(&format!("coalesce({left}, {right})"))?;
                     merged.push(&name.value);
                 }
             }
@@ -192,7 +192,7 @@ pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
     let expand = |item| {
         let SelectItem::Wildcard(mut star) = item else { return vec![item] };
         let excluded = take_excluded(&mut star);
-        let names = |name: &ObjectName, column: &Column| name.0.len() == 1 && macros::last_part(name) == column.name;
+        let names = |name: &ObjectName, column: &Column| name.0.len() == 1 && snippets::last_part(name) == column.name;
         let is_excluded = |column: &Column| excluded.iter().any(|name| names(name, column));
         // A name that is qualified, or that no table has, is left in for the planner to report.
         let unknown = excluded.iter().filter(|name| !columns.iter().any(|column| names(name, column)));
@@ -261,7 +261,7 @@ fn merging_joins(tables: &TableWithJoins) -> Vec<MergingJoin> {
         }
         let right = tables_in(factor);
         let using = match constraint {
-            Some(JoinConstraint::Using(names)) => Some(Some(names.iter().map(macros::last_part).collect())),
+            Some(JoinConstraint::Using(names)) => Some(Some(names.iter().map(snippets::last_part).collect())),
             Some(JoinConstraint::Natural) => Some(None),
             _ => None,
         };

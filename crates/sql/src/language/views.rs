@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
     Cte, Ident, ObjectName, Query, Spanned, Statement, TableAlias, TableFactor, VisitorMut, With,
 };
 
-use super::macros::last_part;
+use super::snippets::last_part;
 use super::text_limits::check_tree;
 use super::walk::walk_mut;
 use crate::error::{Error, Result};

@@ -13,4 +13,5 @@ pub(crate) use self::aggregates::{function_of, window_counterpart};
 pub(crate) use self::config::CONFIG;
 pub(crate) use self::fallible::{can_fail, is_widening};
 pub(crate) use self::floats::unguarded;
+pub use self::table::Tables;
 pub(crate) use self::table::{CatalogTable, distinct_names};

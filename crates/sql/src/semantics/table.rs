@@ -1,12 +1,15 @@
 //! Catalog tables as the leaves of a logical plan.
 
 use std::any::Any;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::logical_expr::{LogicalPlan, TableSource};
 use firstlight_storage::tables::Table;
+
+/// Tables by their lower-case names in the catalog.
+pub type Tables = BTreeMap<String, Arc<Table>>;
 
 /// A table, as a leaf of a logical plan.
 pub(crate) struct CatalogTable {

@@ -9,9 +9,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::expressions::check_window;
-use super::{ONLY_QUERIES, refuse_any, unsupported};
+use super::{refuse_any, unsupported};
 use crate::error::{Error, Result};
 use crate::language::forms::columns;
+use crate::language::parser::ONLY_QUERIES;
 use crate::language::windows;
 
 const NO_FILES: &str =

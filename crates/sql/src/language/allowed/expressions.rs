@@ -12,7 +12,7 @@ use super::{refuse_any, unsupported};
 use crate::error::{Error, Result};
 use crate::language::catalog::FUNCTIONS;
 use crate::language::forms::{advice, columns};
-use crate::language::{aggregates, macros};
+use crate::language::{catalog, snippets};
 
 /// The window functions that accept `IGNORE NULLS`.
 const SKIP_NULLS: [&str; 5] = ["first_value", "last_value", "nth_value", "lag", "lead"];
@@ -106,7 +106,7 @@ fn check_precedence(left: &Expr, op: &BinaryOperator, right: &Expr) -> Result<()
 
 fn check_call(call: &Function) -> Result<()> {
     let Function { name, uses_odbc_syntax: _, parameters, args, within_group, filter, null_treatment, over } = call;
-    let function = macros::last_part(name).to_lowercase();
+    let function = snippets::last_part(name).to_lowercase();
     crate::language::windows::refuse_other_kinds(name)?;
     if let Some(why) = why_refused(&function, call) {
         return Err(Error::refusal_at(name.span(), why));
@@ -144,7 +144,7 @@ fn check_call(call: &Function) -> Result<()> {
     }
 
     // The planner silently ignores each of these clauses on a function that has no use for it.
-    let is_aggregate = aggregates::is_aggregate(&function) && !SKIP_NULLS.contains(&&*function);
+    let is_aggregate = catalog::is_aggregate(&function) && !SKIP_NULLS.contains(&&*function);
     let is_window_function = FUNCTIONS.window.contains_key(&function);
     let misplaced = [
         (*parameters != FunctionArguments::None, "a second list of arguments"),
@@ -174,6 +174,6 @@ fn why_refused(function: &str, call: &Function) -> Option<String> {
     } else if call.null_treatment.is_some() && call.over.is_none() {
         Some("IGNORE NULLS goes just before OVER, as in last_value(x) IGNORE NULLS OVER (...)".to_owned())
     } else {
-        advice::on_function(function).filter(|_| call.over.is_none() || !aggregates::is_aggregate(function))
+        advice::on_function(function).filter(|_| call.over.is_none() || !catalog::is_aggregate(function))
     }
 }

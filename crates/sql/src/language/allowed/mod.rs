@@ -16,9 +16,6 @@ use datafusion::sql::sqlparser::ast::{Expr, OrderByExpr, Query, Select, Spanned,
 use super::walk::walk;
 use crate::error::{Error, Result};
 
-pub(crate) const ONLY_QUERIES: &str = "Only SELECT queries can be run, or saved with CREATE VIEW or CREATE TABLE ... AS: \
-    tables are read-only, and files are added with `firstlight table add` or `table upload`";
-
 /// Checks a query as it was parsed, before any rewriting.
 pub(super) fn check(query: &Query) -> Result<()> {
     walk(query, &mut AllowList).break_value().map_or(Ok(()), Err)

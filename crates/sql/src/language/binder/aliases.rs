@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{Expr, Ident, Select, SelectItem};
 
 use crate::error::{Error, Result};
 use crate::language::walk::visit_expressions_mut;
-use crate::language::{aggregates, macros};
+use crate::language::{catalog, snippets};
 
 pub(super) struct Alias {
     pub name: String,
@@ -82,7 +82,7 @@ fn qualify(definition: &mut Expr, columns: &[Column], inner_tables: &HashSet<Str
         let (table, name) = match &*expr {
             Expr::Identifier(name) => (None, name),
             Expr::CompoundIdentifier(path) if let [table, name] = &path[..] => (Some(&*table.value), name),
-            Expr::Function(call) if call.over.is_some() || aggregates::is_aggregate(&macros::last_part(&call.name)) => {
+            Expr::Function(call) if call.over.is_some() || catalog::is_aggregate(&snippets::last_part(&call.name)) => {
                 return ControlFlow::Break(());
             }
             Expr::CompoundIdentifier(_) | Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => {

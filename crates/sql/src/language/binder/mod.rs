@@ -23,10 +23,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use self::aliases::Alias;
-pub(super) use self::spellings::WrittenAliases;
 use super::catalog::Catalog;
 use super::forms::columns;
-use super::{group_by, macros, ordering, selects, shadowing, subquery_names, text_limits, using};
+use super::written_aliases::{WrittenAliases, place};
+use super::{group_by, ordering, selects, shadowing, snippets, subquery_names, text_limits, using};
 use crate::error::Result;
 use crate::semantics::distinct_names;
 
@@ -199,10 +199,10 @@ impl Binder<'_> {
     fn table(&mut self, factor: &mut TableFactor, earlier: &[Column]) -> Result<Vec<Column>> {
         let (columns, alias) = match factor {
             TableFactor::Table { name, alias, .. } => {
-                let table = macros::last_part(name);
+                let table = snippets::last_part(name);
                 let subquery = self.subqueries.iter().rfind(|(own, _)| name.0.len() == 1 && *own == table);
                 let columns = subquery.map(|(_, columns)| columns.clone());
-                (columns.unwrap_or_else(|| self.columns_of(&table, spellings::place(name.span()))), alias)
+                (columns.unwrap_or_else(|| self.columns_of(&table, place(name.span()))), alias)
             }
             TableFactor::Derived { lateral, subquery, alias, .. } => {
                 self.scopes.push(Scope::of(if *lateral { earlier } else { &[] }));

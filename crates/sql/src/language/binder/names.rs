@@ -15,7 +15,7 @@ use super::{Binder, Scope};
 use crate::error::{Error, Result};
 use crate::language::forms::{dates, pivots};
 use crate::language::walk::{walk, walk_mut};
-use crate::language::{macros, text_limits, using};
+use crate::language::{snippets, text_limits, using};
 
 /// The most terms that substitution may add. Aliases that are built from aliases can double at every step.
 const ADDED_TERMS_MAX: usize = 5_000;
@@ -42,8 +42,8 @@ impl Binder<'_> {
     /// What to write for `expr`, if it is a mark that the names in scope settle.
     fn unmarked(&self, expr: &Expr) -> Result<Option<Expr>> {
         let Expr::Function(call) = expr else { return Ok(None) };
-        let arguments = macros::plain_arguments(call).unwrap_or_default();
-        match (&*macros::last_part(&call.name), &arguments[..]) {
+        let arguments = snippets::plain_arguments(call).unwrap_or_default();
+        match (&*snippets::last_part(&call.name), &arguments[..]) {
             (pivots::SPELLING, &[name]) if let Expr::Value(literal) = without_brackets(name) => {
                 let name = literal.value.clone().into_string().unwrap_or_default();
                 self.spelling_of(&Ident::with_span(literal.span, name)).map(Some)

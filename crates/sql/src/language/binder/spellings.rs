@@ -2,44 +2,12 @@
 //!
 //! Invariant: a bound column's spans are the places that may have named it, nearest first: aliases, or its table's mention.
 
-use std::collections::HashMap;
-
-use datafusion::common::{Column, Location, Span, Spans};
-use datafusion::sql::sqlparser::ast::{Expr, Ident, SelectItem, Value, WildcardAdditionalOptions};
-use datafusion::sql::sqlparser::tokenizer;
+use datafusion::common::{Column, Span, Spans};
+use datafusion::sql::sqlparser::ast::{Expr, Ident, Value};
 
 use super::Binder;
 use crate::error::{Error, Result};
-
-/// The aliases of columns as they were written, by their place and their lower-case form.
-#[derive(Clone, Default)]
-pub(crate) struct WrittenAliases(HashMap<(Span, String), String>);
-
-impl WrittenAliases {
-    pub(in crate::language) fn add_those_of(&mut self, item: &SelectItem) {
-        match item {
-            SelectItem::ExprWithAlias { alias, .. } => self.add(alias),
-            SelectItem::Wildcard(star) | SelectItem::QualifiedWildcard(_, star) => {
-                replaced_in(star).for_each(|name| self.add(name))
-            }
-            _ => {}
-        }
-    }
-
-    pub(in crate::language) fn add(&mut self, alias: &Ident) {
-        self.0.entry((place(alias.span), alias.value.to_lowercase())).or_insert_with(|| alias.value.clone());
-    }
-}
-
-/// The names that a `* REPLACE` gives.
-pub(super) fn replaced_in(star: &WildcardAdditionalOptions) -> impl Iterator<Item = &Ident> {
-    star.opt_replace.iter().flat_map(|replace| &replace.items).map(|element| &element.column_name)
-}
-
-pub(super) fn place(span: tokenizer::Span) -> Span {
-    let [start, end] = [span.start, span.end].map(|it| Location { line: it.line, column: it.column });
-    Span::new(start, end)
-}
+use crate::language::written_aliases::place;
 
 /// The column that `alias` names. An alias that we have added ourselves only repeats the name of one of `inputs`.
 pub(super) fn named_by(alias: &Ident, inputs: &[Column]) -> Column {

@@ -9,11 +9,12 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::Span;
 
 use super::aliases::without_brackets;
-use super::spellings::{named_by, replaced_in};
+use super::spellings::named_by;
 use crate::error::{Error, Result};
 use crate::language::catalog::Catalog;
 use crate::language::forms::columns;
-use crate::language::{macros, syntax, using};
+use crate::language::written_aliases::replaced_in;
+use crate::language::{snippets, syntax, using};
 
 /// The columns of a `SELECT`, given those of its `FROM`. One that is selected as it is keeps its table's name.
 pub(super) fn selected_by(select: &Select, all: &[Column]) -> Vec<Column> {
@@ -75,7 +76,7 @@ fn star_in<'a>(item: &'a SelectItem, all: &'a [Column]) -> Option<(&'a WildcardA
     let (table, star) = match item {
         SelectItem::Wildcard(star) => (None, star),
         SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), star) => {
-            (Some(macros::last_part(table)), star)
+            (Some(snippets::last_part(table)), star)
         }
         _ => return None,
     };

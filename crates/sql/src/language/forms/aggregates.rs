@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::templates::{all_of, expression};
 use crate::error::{Error, Result};
-use crate::language::macros;
+use crate::language::snippets;
 use crate::language::walk::visit_expressions_mut;
 
 /// The names of the aggregates here that are not also declared to DataFusion.
@@ -98,7 +98,7 @@ pub(super) fn ordered(expr: &Expr) -> Result<Option<Expr>> {
         name => name,
     };
     call.is_distinct |= written == "collect_set";
-    let (arguments, comma) = (call.arguments.clone(), &macros::parse("','")?);
+    let (arguments, comma) = (call.arguments.clone(), &snippets::parse("','")?);
     // The arguments whose NULLs are skipped.
     let needed = match (written.as_str(), &arguments[..]) {
         ("arg_max_null" | "arg_min_null", [_, key]) => &[*key][..],
@@ -195,7 +195,7 @@ pub(super) fn ignore_nulls(expr: &Expr) -> Result<Option<Expr>> {
 /// `regr_slope(y, x)` and its kin, from exact sums. Over a window they are DataFusion's.
 pub(super) fn regression(expr: &Expr) -> Result<Option<Expr>> {
     let Expr::Function(call @ Function { over: None, .. }) = expr else { return Ok(None) };
-    let Some(arguments) = macros::plain_arguments(call).filter(|it| it.len() == 2) else { return Ok(None) };
+    let Some(arguments) = snippets::plain_arguments(call).filter(|it| it.len() == 2) else { return Ok(None) };
     let definition = match call.name.to_string().as_str() {
         "regr_count" => "count($x)",
         "regr_avgx" => "avg($x)",
@@ -210,7 +210,8 @@ pub(super) fn regression(expr: &Expr) -> Result<Option<Expr>> {
     };
     // A row counts only if it has both values.
     let value = |own, other| format!("CASE WHEN {other} IS NOT NULL THEN CAST({own} AS DOUBLE) END");
-    let mut expansion = macros::parse(&definition.replace("$y", &value("$1", "$2")).replace("$x", &value("$2", "$1")))?;
+    let mut expansion =
+        snippets::parse(&definition.replace("$y", &value("$1", "$2")).replace("$x", &value("$2", "$1")))?;
     let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |part| {
         if let Expr::Function(inner) = part
             && !["nullif", "power"].contains(&inner.name.to_string().as_str())
@@ -219,7 +220,7 @@ pub(super) fn regression(expr: &Expr) -> Result<Option<Expr>> {
         }
         ControlFlow::Continue(())
     });
-    Ok(Some(Expr::Nested(Box::new(macros::substitute(expansion, &arguments)))))
+    Ok(Some(Expr::Nested(Box::new(snippets::substitute(expansion, &arguments)))))
 }
 
 /// A percentile at a list of fractions is the list of the percentiles, which all share one state.

@@ -12,7 +12,7 @@ use regex::RegexBuilder;
 use super::templates;
 use crate::error::{Error, Result};
 use crate::language::walk::{visit_own_expressions_mut, walk};
-use crate::language::{macros, text_limits};
+use crate::language::{snippets, text_limits};
 
 pub(in crate::language) const NAME: &str = "columns";
 
@@ -91,7 +91,7 @@ fn chosen<'a>(call: &Function, columns: &'a [(&'a Column, Expr)]) -> Result<Vec<
 pub(in crate::language) fn is_named(column: &Column, name: &ObjectName) -> bool {
     let table = name.0.iter().rev().nth(1).and_then(|part| part.as_ident());
     let is_its_table = |table: &Ident| column.relation.as_ref().is_some_and(|own| own.table() == table.value);
-    macros::last_part(name) == column.name && table.is_none_or(is_its_table)
+    snippets::last_part(name) == column.name && table.is_none_or(is_its_table)
 }
 
 /// The expression that reads `column`.
@@ -133,7 +133,7 @@ impl Visitor for Search {
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Function> {
         match expr {
-            Expr::Function(call) if self.depth == 0 && macros::last_part(&call.name).eq_ignore_ascii_case(NAME) => {
+            Expr::Function(call) if self.depth == 0 && snippets::last_part(&call.name).eq_ignore_ascii_case(NAME) => {
                 ControlFlow::Break(call.clone())
             }
             _ => ControlFlow::Continue(()),

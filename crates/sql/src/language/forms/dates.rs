@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{Expr, Interval, Spanned, Value};
 
 use super::templates::expression;
 use crate::error::{Error, Result};
-use crate::language::macros;
+use crate::language::snippets;
 
 #[rustfmt::skip]
 const UNITS: [&str; 10] =
@@ -54,7 +54,7 @@ pub(super) fn computed_interval(expr: &Expr) -> Result<Option<Expr>> {
 
 pub(super) fn call(expr: &Expr) -> Result<Option<Expr>> {
     let Expr::Function(call) = expr else { return Ok(None) };
-    let (name, Some(arguments)) = (call.name.to_string(), macros::plain_arguments(call)) else { return Ok(None) };
+    let (name, Some(arguments)) = (call.name.to_string(), snippets::plain_arguments(call)) else { return Ok(None) };
     let unit = || {
         let written = match arguments[0] {
             Expr::Identifier(word) => Some(word.value.clone()),

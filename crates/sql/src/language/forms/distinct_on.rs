@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{Distinct, OrderBy, OrderByExpr, OrderByKin
 
 use crate::error::{Error, Result};
 use crate::language::build::{Names, columns_of, project, renamed};
-use crate::language::{macros, ordered_aggregates};
+use crate::language::{ordered_aggregates, snippets};
 use crate::semantics::floats::has_floats;
 
 pub(super) const MARK: &str = "distinct on";
@@ -26,7 +26,7 @@ pub(super) fn mark(query: &mut Query) -> Result<()> {
         let why = "Not supported: DISTINCT ON with ORDER BY ALL. List the columns to order by";
         return Err(Error::refusal_at(select.select_token.0.span, why));
     };
-    let keys = keys.into_iter().chain([macros::parse(&format!("\"{MARK}\"(0)"))?]);
+    let keys = keys.into_iter().chain([snippets::parse(&format!("\"{MARK}\"(0)"))?]);
     order.splice(..0, keys.map(|expr| OrderByExpr { expr, options: Default::default(), with_fill: None }));
     Ok(())
 }
@@ -36,7 +36,7 @@ fn mark_sides(body: &mut SetExpr) -> Result<()> {
     match body {
         SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().try_for_each(|side| mark_sides(side)),
         SetExpr::Select(select) if matches!(select.distinct, Some(Distinct::On(_))) => {
-            let mut query = macros::parse_query("SELECT 1")?;
+            let mut query = snippets::parse_query("SELECT 1")?;
             std::mem::swap(&mut *query.body, body);
             mark(&mut query)?;
             *body = SetExpr::Query(query);

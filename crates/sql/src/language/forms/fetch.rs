@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::ast::{Fetch, LimitClause, Query, Spanned};
 
 use crate::error::{Error, Result};
-use crate::language::macros;
+use crate::language::snippets;
 
 pub(super) fn into_limit(query: &mut Query) -> Result<()> {
     let Some(Fetch { with_ties, percent, quantity }) = query.fetch.take() else { return Ok(()) };
@@ -13,7 +13,7 @@ pub(super) fn into_limit(query: &mut Query) -> Result<()> {
         _ if with_ties => "Not supported: FETCH ... WITH TIES. Write QUALIFY rank() OVER (ORDER BY ...) <= n",
         _ if percent => "Not supported: FETCH ... PERCENT. Write QUALIFY cume_dist() OVER (ORDER BY ...) <= 0.1",
         LimitClause::LimitOffset { limit: limit @ None, .. } => {
-            *limit = Some(quantity.map_or_else(|| macros::parse("1"), Ok)?);
+            *limit = Some(quantity.map_or_else(|| snippets::parse("1"), Ok)?);
             return Ok(());
         }
         _ => "A query may have LIMIT or FETCH, but not both",

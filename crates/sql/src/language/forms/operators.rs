@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, CastKind, DataType, Expr, 
 
 use super::templates::expression;
 use crate::error::Result;
-use crate::language::macros;
+use crate::language::snippets;
 
 /// `->`, `->>`, and a cast to `JSON`, which checks text and leaves it as text.
 pub(super) fn json(expr: &Expr) -> Result<Option<Expr>> {
@@ -36,7 +36,7 @@ fn extraction(expr: &Expr) -> Option<Vec<&Expr>> {
     match expr {
         Expr::Nested(inner) => extraction(inner),
         Expr::Function(call) if matches!(&*call.name.to_string(), "json_extract" | "json_extract_path") => {
-            macros::plain_arguments(call).filter(|arguments| arguments.len() == 2)
+            snippets::plain_arguments(call).filter(|arguments| arguments.len() == 2)
         }
         _ => None,
     }
@@ -53,7 +53,7 @@ pub(super) fn computed_zone(expr: &Expr) -> Result<Option<Expr>> {
         Expr::AtTimeZone { timestamp, time_zone } => (&**timestamp, &**time_zone),
         Expr::Function(call)
             if call.name.to_string() == "timezone"
-                && let Some(&[zone, time]) = macros::plain_arguments(call).as_deref() =>
+                && let Some(&[zone, time]) = snippets::plain_arguments(call).as_deref() =>
         {
             (time, zone)
         }

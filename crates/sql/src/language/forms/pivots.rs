@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::templates::{self, expression};
 use crate::error::{Error, Result};
-use crate::language::macros;
+use crate::language::snippets;
 use crate::language::walk::visit_expressions;
 
 /// Marks a column's name, which the binder spells as the column's table or alias does.
@@ -76,7 +76,7 @@ pub(super) fn unpivot(factor: &TableFactor) -> Result<Option<TableFactor>> {
         return Err(Error::refusal_at(factor.span(), UNPIVOT_USAGE));
     };
     let pick = |results: Vec<Expr>| {
-        let mut case = macros::parse(&format!("CASE \"{NUMBER}\" WHEN 0 THEN 0 END"))?;
+        let mut case = snippets::parse(&format!("CASE \"{NUMBER}\" WHEN 0 THEN 0 END"))?;
         if let Expr::Case { conditions, .. } = &mut case {
             let number = |place: usize| Expr::value(Value::Number(place.to_string(), false));
             let arms = results.into_iter().enumerate();

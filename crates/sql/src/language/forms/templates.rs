@@ -8,16 +8,16 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::error::Result;
-use crate::language::macros;
+use crate::language::snippets;
 
 /// The expression `text`, with `arguments` for `$1`, `$2` and so on.
 pub(super) fn expression(text: &str, arguments: &[&Expr]) -> Result<Expr> {
-    Ok(macros::substitute(macros::parse(text)?, arguments))
+    Ok(snippets::substitute(snippets::parse(text)?, arguments))
 }
 
 /// The query `text`, which is one `SELECT`, as `fill` has changed it.
 pub(super) fn query(text: &str, fill: impl FnOnce(&mut Select)) -> Result<Box<Query>> {
-    let mut query = macros::parse_query(text)?;
+    let mut query = snippets::parse_query(text)?;
     if let SetExpr::Select(select) = &mut *query.body {
         fill(select);
     }

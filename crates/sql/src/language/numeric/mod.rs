@@ -26,7 +26,7 @@ use firstlight_storage::tables::sql_type_name;
 pub(super) use self::operators::Operators;
 use super::casts::item_of;
 use super::walk::visit_expressions_mut;
-use super::{macros, text_limits};
+use super::{snippets, text_limits};
 
 /// The least scale. A product of two such decimals still has 14 digits before the point.
 const SCALE: i8 = 12;
@@ -55,8 +55,9 @@ fn function(name: &'static str) -> Arc<ScalarUDF> {
 
 /// Replaces each cast by a call. The query's names must be in lower case already.
 pub(super) fn casts_into_calls(query: &mut Query) -> crate::error::Result<()> {
-    let call = macros::parse(&format!("\"{ALONE}\"($1)"))?;
-    let attempt = macros::parse(&format!("CASE WHEN TRY_CAST($1 AS DECIMAL(38,{SCALE})) IS NOT NULL THEN {call} END"))?;
+    let call = snippets::parse(&format!("\"{ALONE}\"($1)"))?;
+    let attempt =
+        snippets::parse(&format!("CASE WHEN TRY_CAST($1 AS DECIMAL(38,{SCALE})) IS NOT NULL THEN {call} END"))?;
     let visited = visit_expressions_mut(query, |expr| {
         match expr {
             Expr::Cast { kind, expr: operand, data_type, .. } => {
@@ -69,11 +70,11 @@ pub(super) fn casts_into_calls(query: &mut Query) -> crate::error::Result<()> {
                         *leaf = ast::DataType::Decimal(ExactNumberInfo::PrecisionAndScale(38, SCALE.into()));
                     }
                     _ if matches!(kind, CastKind::Cast | CastKind::DoubleColon) => {
-                        *expr = macros::substitute(call.clone(), &[operand]);
+                        *expr = snippets::substitute(call.clone(), &[operand]);
                     }
                     // This repeats its operand, which may be such a cast itself.
                     _ => {
-                        *expr = macros::substitute(attempt.clone(), &[operand]);
+                        *expr = snippets::substitute(attempt.clone(), &[operand]);
                         return text_limits::check_tree(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue);
                     }
                 }
@@ -82,7 +83,7 @@ pub(super) fn casts_into_calls(query: &mut Query) -> crate::error::Result<()> {
                 if let FunctionArguments::List(list) = &mut outer.args
                     && let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) = &mut list.args[0]
                     && let Expr::Function(call) = unnested(value)
-                    && macros::last_part(&call.name) == ALONE
+                    && snippets::last_part(&call.name) == ALONE
                 {
                     call.name = Ident::with_quote('"', ROUNDED).into();
                 }
@@ -110,8 +111,8 @@ fn unnested(expr: &mut Expr) -> &mut Expr {
 
 /// Whether this is a `round` or a `trunc` to fewer than [`SCALE`] places.
 fn keeps_few_places(call: &ast::Function) -> bool {
-    ["round", "trunc"].contains(&&*macros::last_part(&call.name))
-        && match macros::plain_arguments(call).as_deref() {
+    ["round", "trunc"].contains(&&*snippets::last_part(&call.name))
+        && match snippets::plain_arguments(call).as_deref() {
             Some([_]) => true,
             Some([_, places]) => places.to_string().parse::<i8>().is_ok_and(|places| places < SCALE),
             _ => false,
