@@ -9,7 +9,7 @@ use firstlight_model::{BlockId, Chunk, Plan};
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
 use super::top_k::TopK;
-use super::units::{aggregate_chunk, needs_replicates};
+use super::units::{aggregate_chunk_with, needs_replicates};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
@@ -25,6 +25,8 @@ pub(crate) struct Mapper {
     pub grouping: Grouping,
     /// Whether this is an inner aggregate by the sample's key, in which only heavy hitters' groups are estimated.
     is_nested: bool,
+    /// Whether the query counts the sample's keys, in which case reducers make most of the observations.
+    counts_keys: bool,
 }
 
 impl Mapper {
@@ -43,7 +45,14 @@ impl Mapper {
         let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?
             .with_key_filters(pipeline.key_filters(Vec::new()), &split.path)
             .assigning_units(needs_replicates(&grouping, pipeline.may_repeat_rows()));
-        Ok(Mapper { reader, pipeline, limit, grouping, is_nested: keys.inner_groups.is_some() })
+        Ok(Mapper {
+            reader,
+            pipeline,
+            limit,
+            grouping,
+            is_nested: keys.inner_groups.is_some(),
+            counts_keys: keys.counts_keys(),
+        })
     }
 
     /// The most rows that the joins can make of one of the table's.
@@ -61,7 +70,9 @@ impl Mapper {
             let (page, skipped_records) = self.aggregate_with_retired(chunk.block)?;
             return Ok(MapOutput { page, weight, skipped_records });
         }
-        let (mut page, skipped_records) = aggregate_chunk(&self.grouping, observe, |sink, retired| {
+        let aggregation = &self.grouping.aggregation;
+        let grouper = if self.counts_keys { aggregation.grouper() } else { aggregation.sparse_grouper() };
+        let (mut page, skipped_records) = aggregate_chunk_with(grouper, &self.grouping, observe, |sink, retired| {
             self.pass(
                 |sink| self.reader.read(chunk.block, &WHOLE, sink, &mut |rows| self.pipeline.run(rows, retired)),
                 sink,
