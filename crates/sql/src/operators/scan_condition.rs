@@ -8,8 +8,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, NullArray, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::concat;
+use arrow::datatypes::DataType;
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator as Op};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator as Op, binary_expr, lit};
 use firstlight_storage::tables::{PackedColumn, ScanColumn};
 
 use crate::error::Result;
@@ -48,6 +50,24 @@ impl Condition {
         let passed = self.expression.passes(&RowBatch::new(columns.collect(), values.len())).ok()?;
         column.rows_with_entries(&passed.slice(0, entries.len()), passed.value(entries.len()))
     }
+}
+
+/// `condition`, but on dates if it compares a date with a midnight, which is what a date plus an interval gives.
+pub(super) fn on_dates(condition: &Expr, schema: &DFSchema) -> Expr {
+    if let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Op::Eq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq), right }) =
+        condition
+        && let (Expr::Cast(cast), Some(&ScalarValue::TimestampMicrosecond(Some(micros), None))) =
+            (&**left, right.as_literal())
+        && cast.expr.get_type(schema).is_ok_and(|it| it == DataType::Date32)
+        && micros % MICROSECONDS_IN_DAY == 0
+    {
+        return binary_expr(
+            Expr::clone(&cast.expr),
+            *op,
+            lit(ScalarValue::Date32(Some((micros / MICROSECONDS_IN_DAY) as i32))),
+        );
+    }
+    condition.clone()
 }
 
 fn integer_range(condition: &Expr, schema: &DFSchema) -> Option<RangeInclusive<i64>> {

@@ -19,7 +19,7 @@ use firstlight_model::BlockId;
 use firstlight_storage::tables::{ScanBatch, ScanColumn, Selection};
 
 use super::key_filter::KeyFilter;
-use super::scan_condition::Condition;
+use super::scan_condition::{Condition, on_dates};
 use crate::error::Result;
 use crate::operators::{BoundsProof, Operator, RowBatch, ScanPath, is_comparison};
 
@@ -57,8 +57,8 @@ impl ScanFilter {
 
     /// Compiles the filter of `path`. `live` marks the columns that later operators read.
     pub(crate) fn new(path: &ScanPath, live: &[bool]) -> Result<ScanFilter> {
-        let (comparisons, rest): (Vec<&Expr>, Vec<&Expr>) =
-            conditions_of(path).into_iter().partition(|it| is_comparison(it));
+        let conditions = Vec::from_iter(conditions_of(path).into_iter().map(|it| on_dates(it, &path.schema)));
+        let (comparisons, rest): (Vec<&Expr>, Vec<&Expr>) = conditions.iter().partition(|it| is_comparison(it));
         let compile = |condition: &&Expr| Condition::compile(condition, &path.schema);
         let rest = conjunction(rest.into_iter().cloned()).map(|condition| compile(&&condition)).transpose()?;
         let mut live_for_rest = live.to_vec();

@@ -18,7 +18,7 @@ const SHUFFLE_COST: f64 = 10.0;
 const EXACT_PIECES_MAX: usize = 8;
 
 /// Estimates are rough, so the order as written is kept unless another costs at most this share of it.
-const COST_SHARE_MAX: f64 = 0.8;
+const COST_SHARE_MAX: f64 = 0.9;
 
 /// Some relations, joined in some order.
 #[derive(Clone)]
@@ -117,9 +117,11 @@ impl Search<'_> {
             None => build.rows * share_of_pairs(&keys, probe.unfiltered_rows.min(build.unfiltered_rows)),
         };
         let (pairs, conditions) = (probe.rows * matches, self.graph.conditions_between(one.relations, other.relations));
+        // An attachment costs the same to build in any order, and would only hide the differences.
+        let built_rows = if attachment.is_some() { 0.0 } else { build.rows };
         let moving_cost = match build.is_small {
-            true => probe.rows + BUILD_COST * build.rows,
-            false => SHUFFLE_COST * (probe.rows + build.rows),
+            true => probe.rows + BUILD_COST * built_rows,
+            false => SHUFFLE_COST * (probe.rows + built_rows),
         };
         let is_cross_join = attachment.is_none() && keys.is_empty();
         Some(Piece {
