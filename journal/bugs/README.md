@@ -6,8 +6,8 @@
 | Wrong answers | 198 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 108 | 29 |
-| **All** | 413 | 30 |
+| Other broken promises | 110 | 27 |
+| **All** | 415 | 28 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -441,18 +441,18 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sort key that computes with a qualified column is refused if an alias has that column's name](sql-qualified-sort-key-refused.md) | fixed | new |
 | [Some valid SQL is refused, such as a column as `lag`'s default, or `list[array_length(list)]`](sql-rare-forms-refused.md) | **open** | new |
 | [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
-| [If a query's planning sample takes over a second of processor time, or 256 MiB, a `LIMIT` with no `ORDER BY` can give other rows than on another run, and unordered rows another order](sql-slow-planning-sample.md) | **open** | new |
+| [If a query's planning sample takes over a second of processor time, or 256 MiB, a `LIMIT` with no `ORDER BY` can give other rows than on another run, and unordered rows another order](sql-slow-planning-sample.md) | fixed | new |
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
 | [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
 | [A Parquet column of times of day cannot be compared with a `TIME`, unless it is in microseconds](sql-times-of-two-units-refused.md) | **open** | new |
 | [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
-| [The first rows of a sorted outer join can run out of memory, or take very long](sql-top-rows-of-an-outer-join-need-it-whole.md) | **open** | new |
+| [The first rows of a sorted outer join can run out of memory, or take very long](sql-top-rows-of-an-outer-join-need-it-whole.md) | fixed | new |
 | [`NOT IN` is refused if its subquery has a correlated subquery that is built on a total](sql-total-within-not-in-refused.md) | fixed | new |
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
 | [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | fixed | new |
 | [A partitioned window function runs out of memory on a table of just under 4 million rows](sql-window-over-a-middling-table-is-held-whole.md) | fixed | new |
-| [A partitioned window function over under 4 million groups, or rows of a second table, can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | **open** | new |
+| [A partitioned window function over under 4 million estimated groups can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | **open** | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
 | [While a symbolic link to the shared folder is away, a query of a stream's table fails](store-absent-link-fails-a-streams-query.md) | fixed | new |
 | [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |

@@ -1,17 +1,18 @@
-# A partitioned window function over under 4 million groups, or rows of a second table, can run out of memory
+# A partitioned window function over under 4 million estimated groups can run out of memory
 
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the developer of [the fix for the sampled table](sql-window-over-a-middling-table-is-held-whole.md)
-- **Tests:** `tests/sql/test_window_memory.py::test_a_partitioned_window_over_a_middling_table_does_not_run_out_of_memory[groups]`, `tests/sql/test_window_memory.py::test_a_partitioned_window_over_a_middling_table_does_not_run_out_of_memory[second_table]`
+- **Tests:** `tests/sql/test_window_memory.py::test_a_partitioned_window_over_estimated_groups_does_not_run_out_of_memory`
 
 **How it showed.** On nodes of 256 MiB, `row_number() OVER (PARTITION BY k ...)` ran out of memory over 2.4 million groups, and
 over as many rows in an `IN` subquery. A lower `--small-rows` avoids it.
 
 **Cause.** Up to 4 million groups, or rows of a table that is not the sampled one, are left to one node, where a window cannot spill.
 
-**Tried.** Nothing. The lower limit that the sampled table has would cost such queries their intervals, even on nodes that have
-room, since a plan does not depend on the cluster. The better cure is to stream the window on that one node.
+**Tried.** Two of its three forms are mended. A second table's rows are sorted in parts, and groups that are not estimated go to stages at
+the sampled table's lower limit. That limit would cost estimated groups their intervals, even on nodes that have room, since a plan does not
+depend on the cluster. The better cure is to stream the coordinator's operators, which now hold each one's whole input and output.
 
 **Cost.** None.

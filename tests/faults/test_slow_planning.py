@@ -7,20 +7,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from support.bugs import known_bug
 from support.machines import Nodes
 from support.scans import answer
 
 
-@pytest.mark.parametrize(
-    "processor",
-    [
-        pytest.param(
-            "slow", marks=known_bug("sql-slow-planning-sample", raises=AssertionError, match="At index 0 diff")
-        ),
-        "control",
-    ],
-)
+@pytest.mark.parametrize("processor", ["slow", "control"])
 def test_a_slow_planning_sample_gives_the_same_answer(tmp_path, processor):
     library, is_slow = tmp_path / "slow_reads.so", tmp_path / "is_slow"
     subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("slow_reads.c"), "-o", library], check=True)

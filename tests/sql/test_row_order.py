@@ -187,19 +187,7 @@ def test_unnested_rows_are_sorted_by_any_column(judge, sql):
     judge.check(sql)
 
 
-@pytest.mark.parametrize(
-    "rows",
-    [
-        pytest.param(20_000, id="control"),
-        pytest.param(
-            140_000,
-            id="more",
-            marks=known_bug(
-                "sql-top-rows-of-an-outer-join-need-it-whole", raises=AssertionError, match="ran out of memory"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("rows", [20_000, 140_000], ids=["control", "more"])
 def test_the_first_rows_of_a_sorted_outer_join_need_little_memory(tmp_path, rows):
     ids, totals = np.arange(rows), "(SELECT k, count(*) AS n FROM scans GROUP BY k) totals"
     notes = write(tmp_path / "notes" / "0.parquet", id=ids, k=ids % 20, body=[f"{it:x>500}" for it in ids])

@@ -47,7 +47,9 @@ def _relation(rng: Random, relations: int) -> str:
 def _match(rng: Random, name: str, earlier: list[str]) -> str:
     """One side of the first equality is an `id`, so that rows seldom multiply."""
     first, second = rng.choices(earlier, k=2)
-    key = rng.choice([f"{name}.id = {first}.{column}" for column in ("id", "id", "k", "m")] + [f"{name}.m = {first}.id"])
+    key = rng.choice(
+        [f"{name}.id = {first}.{column}" for column in ("id", "id", "k", "m")] + [f"{name}.m = {first}.id"]
+    )
     column, order = rng.choice(["k", "m", "s", "dt"]), rng.choice(["=", "=", "<>", "<=", "IS NOT DISTINCT FROM"])
     further = [f" AND {name}.{column} {order} {second}.{column}", f" AND {name}.k + 1 > {second}.m"]
     return key + rng.choices(["", *further], [12, 4, 1])[0]

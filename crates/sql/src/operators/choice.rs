@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::concat;
+use arrow::compute::{concat, nullif};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, lit};
 use firstlight_storage::tables::{count_marks, dictionary_of};
@@ -22,6 +22,8 @@ const BRANCHES_MAX: usize = 8;
 
 /// A key or an argument of an aggregate.
 pub(super) enum AggregateInput {
+    /// A condition, and a column that is taken as NULL wherever the condition does not hold. No value is copied.
+    Masked([Expression; 2]),
     Choice {
         conditions: Vec<Expression>,
         /// The result of each branch, and then of `ELSE`.
@@ -32,6 +34,12 @@ pub(super) enum AggregateInput {
 
 impl AggregateInput {
     pub(super) fn compile(expr: &Expr, schema: &DFSchema) -> Result<AggregateInput> {
+        if let Some((condition, column)) = masked(expr, schema) {
+            return Ok(AggregateInput::Masked([
+                Expression::compile(condition, schema)?,
+                Expression::compile(column, schema)?,
+            ]));
+        }
         let choice = branches(expr, schema).and_then(|(conditions, results)| Some((conditions, constants(&results)?)));
         match choice {
             Some((conditions, results)) if results.data_type() == &expr.get_type(schema)? => {
@@ -44,6 +52,7 @@ impl AggregateInput {
 
     pub(super) fn mark_inputs(&self, live: &mut [bool]) {
         match self {
+            AggregateInput::Masked(parts) => parts.iter().for_each(|it| it.mark_inputs(live)),
             AggregateInput::Choice { conditions, .. } => conditions.iter().for_each(|it| it.mark_inputs(live)),
             AggregateInput::Other(expression) => expression.mark_inputs(live),
         }
@@ -51,6 +60,9 @@ impl AggregateInput {
 
     pub(super) fn evaluate(&self, rows: &RowBatch) -> Result<ArrayRef> {
         let (conditions, results) = match self {
+            AggregateInput::Masked([condition, column]) => {
+                return Ok(nullif(&column.evaluate(rows)?, &(!&condition.passes(rows)?).into())?);
+            }
             AggregateInput::Choice { conditions, results } => (conditions, results),
             AggregateInput::Other(expression) => return expression.evaluate(rows),
         };
@@ -62,6 +74,15 @@ impl AggregateInput {
         }
         Ok(Arc::new(dictionary_of(count_marks(&failed_so_far, rows.count), results.clone())?))
     }
+}
+
+/// The condition and the column of `CASE WHEN condition THEN column END`.
+fn masked<'a>(expr: &'a Expr, schema: &DFSchema) -> Option<(&'a Expr, &'a Expr)> {
+    let Expr::Case(case) = (if let Expr::Alias(alias) = expr { &*alias.expr } else { expr }) else { return None };
+    let (None, [(condition, column)]) = (&case.expr, &case.when_then_expr[..]) else { return None };
+    let is_else_null = case.else_expr.as_ref().is_none_or(|it| it.as_literal().is_some_and(ScalarValue::is_null));
+    let is_plain = column.try_as_col().is_some() && column.get_type(schema).ok()?.is_primitive();
+    (is_else_null && is_plain).then_some((&**condition, &**column))
 }
 
 /// The conditions and the results of a `CASE` of constants. A cast around it is moved onto each result.

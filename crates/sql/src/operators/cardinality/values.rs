@@ -9,6 +9,8 @@ use firstlight_storage::tables::Table;
 
 use crate::operators::integer_keys::{integers, is_stored_as_integer};
 
+const DENSE_SPAN_PER_VALUE: f64 = 8.0;
+
 /// A table, and the index of one of its columns.
 #[derive(Clone)]
 pub(crate) struct TableColumn(pub Arc<Table>, pub usize);
@@ -49,11 +51,13 @@ pub(crate) struct Values {
     pub(super) source: Option<TableColumn>,
     domain: f64,
     distinct: f64,
+    /// The rows of the source's table.
+    table_rows: f64,
 }
 
 impl Values {
     pub(super) fn at_most(count: f64) -> Values {
-        Values { source: None, domain: count, distinct: count }
+        Values { source: None, domain: count, distinct: count, table_rows: count }
     }
 
     pub(super) fn stored(column: TableColumn, rows: f64) -> Values {
@@ -62,20 +66,19 @@ impl Values {
 
     pub(super) fn united<'a>(branches: impl Iterator<Item = &'a Values>) -> Values {
         branches.fold(Values::at_most(1.0), |all, branch| Values {
-            source: None,
-            domain: all.domain.max(branch.domain()),
             distinct: all.distinct.max(branch.distinct()),
+            ..Values::at_most(all.domain.max(branch.domain()))
         })
     }
 
     /// The values that two columns share.
     pub(crate) fn shared_with(&self, other: &Values) -> Values {
-        Values { source: None, domain: self.domain().min(other.domain()), distinct: self.distinct.min(other.distinct) }
+        Values { distinct: self.distinct.min(other.distinct), ..Values::at_most(self.domain().min(other.domain())) }
     }
 
     /// The values of a function of this column: as many, with no bounds.
     pub(crate) fn computed(&self) -> Values {
-        Values { source: None, domain: self.domain(), distinct: self.distinct }
+        Values { distinct: self.distinct, ..Values::at_most(self.domain()) }
     }
 
     /// How many values the column's are drawn from. Only a condition on the column itself lowers this.
@@ -86,6 +89,11 @@ impl Values {
     /// How many of those occur.
     pub(crate) fn distinct(&self) -> f64 {
         self.distinct.clamp(1.0, self.domain())
+    }
+
+    /// Whether these are integers that lie close together, as a table's own ids do. Only then do the bounds tell their number.
+    pub(crate) fn is_dense(&self) -> bool {
+        self.span().is_some_and(|span| span <= DENSE_SPAN_PER_VALUE * self.table_rows)
     }
 
     /// The most values that the bounds allow, with NULL.

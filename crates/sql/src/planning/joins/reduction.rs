@@ -31,9 +31,14 @@ const ROWS_PER_ROW_READ: u64 = 3;
 /// It must also have this share of the rows that a small table may.
 const SMALL_TABLE_ONE_IN: u64 = 32;
 
+/// A filtered dimension spares its fact table's rows less than a filter of their own does, so one in this many counts.
+const DIMENSION_ONE_IN: u64 = 4;
+
 /// A scan whose rows may be dropped unless they have one of some keys.
 pub(crate) struct Target {
     pub scan: ScanPath,
+    /// The rows of its table, or of a larger one that an inner join filters by it.
+    rows: u64,
     /// The inputs that lead down to the scan, or to the filter directly above it, and the key there.
     way: Vec<usize>,
     key: Expr,
@@ -62,13 +67,13 @@ fn reduce_side(join: &Join, side: usize, limits: SizeLimits) -> Result<Arc<Logic
     for (key, other_key) in reducible_keys(join, side) {
         let mut targets = scans_with(&own, key, limits);
         targets.retain(|it| {
-            it.scan.table_rows() > limits.rows_in_stages() / SMALL_TABLE_ONE_IN && !(it.is_pipelined && is_probe_side())
+            it.rows > limits.rows_in_stages() / SMALL_TABLE_ONE_IN && !(it.is_pipelined && is_probe_side())
         });
-        let Some(most_rows) = targets.iter().map(|target| target.scan.table_rows()).max() else { continue };
+        let Some(most_rows) = targets.iter().map(|target| target.rows).max() else { continue };
         let Some((source, source_key, keys)) = fewest_keys(other, other_key, most_rows, limits) else { continue };
         if keys <= KEPT_SHARE_MAX * Cardinality::of(&own).values_of(key).distinct() {
             let list = Projection::try_new(vec![source_key.alias(KEY)], Arc::new(source.clone()))?;
-            for target in targets.iter().filter(|it| is_affordable(source, it.scan.table_rows(), limits)) {
+            for target in targets.iter().filter(|it| is_affordable(source, it.rows, limits)) {
                 own = Arc::new(reduced(Arc::unwrap_or_clone(own), target, LogicalPlan::Projection(list.clone()))?);
             }
         }
@@ -95,7 +100,14 @@ pub(crate) fn reducible_keys(join: &Join, side: usize) -> Vec<(&Expr, &Expr)> {
 pub(crate) fn scans_with(plan: &LogicalPlan, key: &Expr, limits: SizeLimits) -> Vec<Target> {
     let below_filter = if let LogicalPlan::Filter(filter) = plan { &filter.input } else { plan };
     if let Some(scan) = ScanPath::from_scan(below_filter, Vec::new()) {
-        return vec![Target { scan, way: Vec::new(), key: key.clone(), is_pipelined: true, alters_others: false }];
+        return vec![Target {
+            rows: scan.table_rows(),
+            scan,
+            way: Vec::new(),
+            key: key.clone(),
+            is_pipelined: true,
+            alters_others: false,
+        }];
     }
     let mut inputs = inputs_with(plan, key);
     // Once one side has only some keys, the other side's rows with other keys match nothing.
@@ -107,6 +119,9 @@ pub(crate) fn scans_with(plan: &LogicalPlan, key: &Expr, limits: SizeLimits) -> 
     for (side, key) in inputs.into_iter().filter(|(_, key)| *key != ident(KEY)) {
         for mut target in scans_with(plan.inputs()[side], &key, limits) {
             target.way.insert(0, side);
+            if matches!(plan, LogicalPlan::Join(join) if join.join_type == JoinType::Inner) {
+                target.rows = target.rows.max(largest_table(plan, limits).0 / DIMENSION_ONE_IN);
+            }
             target.is_pipelined = target.is_pipelined && streams_through(plan, side, limits);
             target.alters_others |= plan.inputs().len() > 1 && !(Operator { plan: plan.clone(), side }).is_row_wise();
             targets.push(target);

@@ -2,10 +2,13 @@
 //!
 //! Costs are in units of one row that probes a hash table. The side with the largest table always probes, since that table
 //! is the one that is sampled.
+//!
+//! An index cannot tell a unique text from one with five values. So a join on such keys is never tried on fewer of them than the
+//! query gives it, nor made a build side: a wrong guess there would multiply rows without limit.
 
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 
-use super::graph::{JoinGraph, Relations, Tree};
+use super::graph::{JoinGraph, Relations, Tree, key_in};
 use super::largest_table;
 use crate::analysis::size_limits::SizeLimits;
 use crate::operators::cardinality::{Cardinality, UNKNOWN_SHARE, Values, share_of_pairs};
@@ -20,6 +23,9 @@ const EXACT_PIECES_MAX: usize = 8;
 /// Estimates are rough, so the order as written is kept unless another costs at most this share of it.
 const COST_SHARE_MAX: f64 = 0.9;
 
+/// A join that gives no more rows than this is harmless, whatever its sides have.
+const HARMLESS_ROWS: f64 = 1e6;
+
 /// Some relations, joined in some order.
 #[derive(Clone)]
 struct Piece {
@@ -29,7 +35,9 @@ struct Piece {
     unfiltered_rows: f64,
     largest_table_rows: u64,
     is_small: bool,
-    /// Its joins that have no keys, and then its cost. No estimate is trusted to make such a join cheap.
+    /// Whether a join in it may give far more rows than its sides have.
+    may_explode: bool,
+    /// Its joins that no estimate is trusted to make cheap, such as those with no keys, and then its cost.
     cost: (u32, f64),
 }
 
@@ -40,6 +48,10 @@ struct Search<'a> {
     classes: Vec<Vec<(Relations, Values)>>,
     /// For each relation that is attached, the rows that its join gives for each on the left.
     growth: Vec<f64>,
+    /// For each class, the relations whose member [is dense](Values::is_dense).
+    dense: Vec<Relations>,
+    /// Each side of each join as written, with the number of that join's keys.
+    written_sides: Vec<(Relations, usize)>,
 }
 
 /// An order that is clearly cheaper than the `written` one, if there is any.
@@ -48,7 +60,16 @@ pub(super) fn cheaper_order(graph: &JoinGraph, written: &Tree, limits: SizeLimit
     let leaf = |(number, it): (usize, &Cardinality)| {
         let (largest_table_rows, is_small) = largest_table(&graph.relations[number].plan, limits);
         let (tree, relations, rows, unfiltered_rows) = (Tree::Leaf(number), 1 << number, it.rows, it.unfiltered_rows);
-        Piece { tree, relations, rows, unfiltered_rows, largest_table_rows, is_small, cost: (0, 0.0) }
+        Piece {
+            tree,
+            relations,
+            rows,
+            unfiltered_rows,
+            largest_table_rows,
+            is_small,
+            may_explode: false,
+            cost: (0, 0.0),
+        }
     };
     let classes = graph.classes.iter().map(|class| {
         class.iter().map(|(it, key)| (*it, expected[it.trailing_zeros() as usize].values_of(key).computed())).collect()
@@ -58,7 +79,17 @@ pub(super) fn cheaper_order(graph: &JoinGraph, written: &Tree, limits: SizeLimit
         None => 1.0,
     });
     let leaves = expected.iter().enumerate().map(leaf).collect();
-    let search = Search { graph, leaves, classes: classes.collect(), growth: growth.collect() };
+    let is_dense = |(it, key): &&(Relations, Expr)| expected[it.trailing_zeros() as usize].values_of(key).is_dense();
+    let dense = graph.classes.iter().map(|class| class.iter().filter(is_dense).map(|(it, _)| it).sum()).collect();
+    let mut search = Search {
+        graph,
+        leaves,
+        classes: classes.collect(),
+        growth: growth.collect(),
+        dense,
+        written_sides: Vec::new(),
+    };
+    search.note_sides_of(written);
 
     let mut pieces = search.leaves.clone();
     while pieces.len() > EXACT_PIECES_MAX {
@@ -71,6 +102,30 @@ pub(super) fn cheaper_order(graph: &JoinGraph, written: &Tree, limits: SizeLimit
 }
 
 impl Search<'_> {
+    fn note_sides_of(&mut self, written: &Tree) -> Relations {
+        let sides = match written {
+            Tree::Leaf(number) => return 1 << number,
+            Tree::Join(sides) => sides.each_ref().map(|side| self.note_sides_of(side)),
+        };
+        let keys = self.classes_between(sides).count();
+        self.written_sides.extend(sides.map(|side| (side, keys)));
+        sides[0] | sides[1]
+    }
+
+    /// The numbers of the classes that have a member on both `sides`.
+    fn classes_between(&self, sides: [Relations; 2]) -> impl Iterator<Item = usize> {
+        (0..self.dense.len())
+            .filter(move |&it| sides.iter().all(|&side| key_in(&self.graph.classes[it], side).is_some()))
+    }
+
+    /// Whether the estimate of an inner join can be relied on, or else cannot be far wrong.
+    fn is_predictable(&self, probe: &Piece, build: &Piece) -> bool {
+        // In a large table any integers look dense.
+        let telling = build.relations | if probe.is_small { probe.relations } else { 0 };
+        probe.unfiltered_rows * build.unfiltered_rows <= HARMLESS_ROWS
+            || self.classes_between([probe.relations, build.relations]).any(|class| self.dense[class] & telling != 0)
+    }
+
     fn piece_of(&self, tree: &Tree) -> Option<Piece> {
         match tree {
             Tree::Leaf(number) => Some(self.leaves[*number].clone()),
@@ -123,16 +178,22 @@ impl Search<'_> {
             true => probe.rows + BUILD_COST * built_rows,
             false => SHUFFLE_COST * (probe.rows + built_rows),
         };
-        let is_cross_join = attachment.is_none() && keys.is_empty();
+        let is_predictable = attachment.is_some() || self.is_predictable(probe, build);
+        let has_written_keys =
+            self.written_sides.iter().any(|&(side, count)| side == build.relations && keys.len() >= count);
+        let is_doubtful = attachment.is_none() && (keys.is_empty() || !is_predictable && !has_written_keys);
+        let is_outer = attachment.is_some_and(|(join, _)| join.join_type.is_outer());
+        let multiplies = is_outer || !is_predictable || pairs > HARMLESS_ROWS.max(2.0 * probe.rows.max(build.rows));
         Some(Piece {
             tree: Tree::Join([probe.tree.clone(), build.tree.clone()].into()),
             relations: one.relations | other.relations,
             rows: conditions.fold(pairs, |rows, _| rows * UNKNOWN_SHARE).max(1.0),
             unfiltered_rows: one.unfiltered_rows.max(other.unfiltered_rows),
             largest_table_rows: one.largest_table_rows.max(other.largest_table_rows),
+            may_explode: probe.may_explode || build.may_explode || multiplies,
             is_small: one.is_small && other.is_small,
             cost: (
-                one.cost.0 + other.cost.0 + u32::from(is_cross_join),
+                one.cost.0 + other.cost.0 + u32::from(is_doubtful || build.may_explode),
                 one.cost.1 + other.cost.1 + moving_cost + pairs,
             ),
         })

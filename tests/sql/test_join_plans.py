@@ -1,0 +1,95 @@
+"""The planner's choices for joins and windows: what they spare, and that a wrong estimate costs only time."""
+
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from support.events import final
+from support.oracle import Oracle
+from support.promises import assert_promises_kept
+from support.tables import Table, Tables
+
+TABLES = {
+    "sales": """SELECT i AS id, i % 40000 AS buyer, i % 3001 AS shop, i % 1009 AS item, sqrt(i) * pow(-7, i % 9) AS x
+        FROM range(240000) r(i)""",
+    "refunds": "SELECT 2 * i AS id, i % 1009 AS item, i // 119999 * 1000 AS reason FROM range(120000) r(i)",
+    "buyers": "SELECT i AS buyer, 'r' || i % 2 AS region, i % 2 AS zone FROM range(40000) r(i)",
+    "shops": "SELECT i AS shop, 'r' || i % 2 AS region, i % 2 AS zone FROM range(30000) r(i)",
+    "items": "SELECT i AS item, i % 50 AS brand, if(i % 50 = 7, i::VARCHAR, 'none') AS code FROM range(1009) r(i)",
+}
+# Sales and refunds are large, and the others small.
+SMALL_ROWS = 50_000
+
+
+def write_tables(folder: Path) -> Tables:
+    folder.mkdir(parents=True, exist_ok=True)
+    for name, sql in TABLES.items():
+        duckdb.sql(f"COPY ({sql}) TO '{folder / name}.parquet' (ROW_GROUP_SIZE 20480)")
+    return {name: Table(folder / f"{name}.parquet") for name in TABLES}
+
+
+@pytest.fixture
+def cluster(cluster_on):
+    return cluster_on("embedded")
+
+
+@pytest.fixture
+def oracle(load, made_once) -> Oracle:
+    return load(made_once("sales and refunds", write_tables))
+
+
+@pytest.mark.parametrize(
+    "joins",
+    [
+        # As written, the first join has 600 million rows.
+        "buyers b JOIN shops s ON b.zone = s.zone JOIN sales x ON x.buyer = b.buyer AND x.shop = s.shop",
+        "buyers b, shops s, sales x WHERE x.buyer = b.buyer AND x.shop = s.shop",
+        # Nothing tells the planner that joining the small tables first would have as many.
+        "sales x JOIN buyers b USING (buyer) JOIN shops s ON x.shop = s.shop AND b.region = s.region",
+    ],
+    ids=["few values", "no condition", "few texts"],
+)
+def test_two_small_tables_are_not_multiplied_before_the_large_one_joins_them(cluster, oracle, joins):
+    sql = f"SELECT b.region, count(*) AS n, sum(s.shop) AS shops FROM {joins} GROUP BY 1"
+    assert_promises_kept(cluster.api.run(sql), sql, oracle)
+
+
+def test_a_condition_that_can_fail_sees_only_the_rows_that_it_would_as_written(cluster, oracle):
+    sql = """SELECT count(*) AS n, max(s.zone) AS zone FROM sales x JOIN items i USING (item)
+        JOIN (SELECT DISTINCT item FROM refunds WHERE item % 50 = 7) r ON r.item = x.item
+        JOIN shops s ON s.shop = i.code::BIGINT AND s.shop < 60"""
+    expected = oracle.run("SELECT count(*) AS n, 1 AS zone FROM sales WHERE item IN (7, 57)").rows
+    assert final(cluster.api.run(sql))["rows"] == expected
+
+
+def test_a_table_is_filtered_by_a_small_ones_keys_before_it_is_aggregated(cluster, oracle):
+    sql = """SELECT item, n FROM (SELECT item, count(*) AS n FROM sales GROUP BY 1) JOIN items USING (item)
+        WHERE brand = 3"""
+    assert "JOIN_KEY" in cluster.run("explain", sql).partition("Reducers")[0]
+    assert_promises_kept(cluster.api.run(sql, receipt=True, every="10ms"), sql, oracle)
+
+
+@pytest.mark.parametrize("reason", [1000, 0], ids=["as few as expected", "far more"])
+def test_a_large_table_is_filtered_by_the_keys_of_another(cluster, oracle, reason):
+    sql = f"""SELECT count(*) AS n, (SELECT sum(x.shop + r.item) FROM sales x JOIN refunds r USING (id)
+        WHERE reason = {reason})::BIGINT AS total FROM items"""
+    assert "keys of stage" in cluster.run("explain", sql, small_rows=5000)
+    assert final(cluster.api.run(sql, small_rows=5000))["rows"] == oracle.run(sql).rows
+
+
+def test_groups_that_must_be_few_are_broadcast(cluster, oracle):
+    sql = """SELECT count(*) AS n, (SELECT sum(refunded) FROM sales
+        JOIN (SELECT item, count(*) AS refunded FROM refunds GROUP BY 1) USING (item))::BIGINT AS total FROM items"""
+    assert "Shuffle" not in cluster.run("explain", sql, small_rows=SMALL_ROWS)
+    assert final(cluster.api.run(sql, small_rows=SMALL_ROWS))["rows"] == oracle.run(sql).rows
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY item", "ORDER BY id ROWS UNBOUNDED PRECEDING"])
+@pytest.mark.usefixtures("oracle")
+def test_a_window_rounds_floats_alike_whether_it_is_held_or_streamed(cluster, order):
+    sql = f"""SELECT sum(total) AS total, sum(mean) AS mean, min(total) AS least
+        FROM (SELECT sum(x) OVER w AS total, avg(x) OVER w AS mean FROM sales WHERE id < 140000
+        WINDOW w AS (PARTITION BY id % 2 {order}))"""
+    held, streamed = (final(cluster.api.run(sql, small_rows=rows, blocking=True))["rows"] for rows in (139_000, 1000))
+    assert held == streamed
