@@ -16,7 +16,7 @@ use super::batch::may_be_dictionary;
 use super::build_side::{BuildSide, keys_of};
 use super::expression::expand_dictionary;
 use super::integer_keys::KeySet;
-use super::join_index::{JoinIndex, any_null, is_match};
+use super::join_index::{JoinIndex, any_null, first_matches, is_match};
 use super::key_filter::{KeyFilter, column_behind};
 use super::{Expression, RowBatch, Sink};
 use crate::error::{Error, Result};
@@ -240,7 +240,7 @@ impl BroadcastJoin {
     fn next_pairs(&self, buckets: &[u32], next: &mut usize) -> Pairs {
         if self.index.most_matches() <= 1 {
             *next = buckets.len();
-            let [probe, build] = self.index.first_matches(buckets);
+            let [probe, build] = first_matches(buckets);
             return Pairs { probe, build };
         }
         let mut pairs = Pairs { probe: Vec::with_capacity(buckets.len()), build: Vec::with_capacity(buckets.len()) };

@@ -14,7 +14,7 @@ use super::batch::decode;
 use crate::error::Result;
 
 /// The code of a row with a key that is NULL or out of range.
-const NO_CODE: u64 = u64::MAX;
+pub(super) const NO_CODE: u64 = u64::MAX;
 
 /// A [`KeySet`] may take this many bits, or so many for each row.
 const SET_BITS: u64 = 1 << 25;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::new_null_array;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
+use datafusion::common::{DFSchema, DataFusionError, JoinType, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Window};
 use firstlight_compute::aggregate::hash_keys;
@@ -19,7 +19,7 @@ use super::limits::MAX_BYTES;
 use super::scan_filter::ScanFilter;
 use super::{
     BlockScan, Expression, Grouping, Morsel, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput,
-    Sink, WindowKernels, delegate, shared_partition_keys,
+    Sink, WindowKernels, delegate, keys_of, shared_partition_keys, with_inputs,
 };
 use crate::error::{Error, Result};
 
@@ -32,6 +32,10 @@ const GROUPS_IN_A_MERGE: usize = 1 << 15;
 
 /// The most parts into which a window's input is divided.
 const WINDOW_PARTS_MAX: usize = 32;
+
+/// A build side is worth filtering from so many rows, and so many for each row that probes it.
+const BUILD_ROWS_MIN: f64 = 256.0;
+const BUILD_ROWS_PER_PROBE_ROW: f64 = 4.0;
 
 type Morsels = Box<dyn Iterator<Item = Morsel<'static>> + Send>;
 
@@ -74,11 +78,12 @@ pub(crate) fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
 
 /// Evaluates all of `plan` but its last pipeline, which is left to the morsels.
 fn morsels(plan: &LogicalPlan) -> Result<Morsels> {
-    let (mut operators, mut source) = (Vec::new(), plan);
-    while let Some(operator) = pipelined(source) {
-        source = source.inputs()[operator.side];
+    let (mut operators, mut source) = (Vec::new(), plan.clone());
+    while let Some(operator) = pipelined(&source).map(with_smaller_build_side).transpose()? {
+        source = operator.input().clone();
         operators.insert(0, operator);
     }
+    let source = &source;
     let all_columns = vec![true; plan.schema().fields().len()];
     let Some(path) = ScanPath::from_scan(source, operators.clone()) else {
         return Ok(through(Pipeline::feeding(&operators, all_columns)?, morsels_of_source(source)?));
@@ -94,13 +99,41 @@ fn morsels(plan: &LogicalPlan) -> Result<Morsels> {
 
 /// `node` as a row-wise operator, if it is one. A join is probed by its larger side, where it can be by either. One with no
 /// keys is left to DataFusion, which sizes its batches of pairs by their bytes.
-fn pipelined(node: &LogicalPlan) -> Option<Operator> {
+pub(crate) fn pipelined(node: &LogicalPlan) -> Option<Operator> {
     if matches!(node, LogicalPlan::Join(join) if join.on.is_empty()) {
         return None;
     }
     let sides = (0..node.inputs().len().min(2)).map(|side| Operator { plan: node.clone(), side });
     let rows = |operator: &Operator| Cardinality::of(operator.input()).rows;
     sides.filter(Operator::is_row_wise).reduce(|left, right| if rows(&right) > rows(&left) { right } else { left })
+}
+
+/// An outer, semi or anti join cannot choose which side it builds. If that is much the larger, the probe side is evaluated
+/// first, and only the rows that have one of its keys are built.
+fn with_smaller_build_side(operator: Operator) -> Result<Operator> {
+    let (LogicalPlan::Join(join), side) = (&operator.plan, operator.side) else { return Ok(operator) };
+    let (probe, build) = (operator.input(), [&join.right, &join.left][side]);
+    let least_rows = || (BUILD_ROWS_PER_PROBE_ROW * Cardinality::of(probe).rows).max(BUILD_ROWS_MIN);
+    if join.join_type == JoinType::Inner
+        || join.null_aware
+        || rows_in(build).is_some()
+        || Cardinality::of(build).rows < least_rows()
+    {
+        return Ok(operator);
+    }
+    let probe = scan_of(evaluate(probe)?, probe.schema())?;
+    let matched = LogicalPlan::Join(Join {
+        left: build.clone(),
+        right: Arc::new(probe.clone()),
+        on: keys_of(join, 1 - side).cloned().zip(keys_of(join, side).cloned()).collect(),
+        filter: None,
+        join_type: JoinType::LeftSemi,
+        schema: build.schema().clone(),
+        ..join.clone()
+    });
+    let mut inputs = vec![probe, matched];
+    inputs.rotate_left(side);
+    Ok(Operator { plan: with_inputs(operator.plan, inputs)?, side })
 }
 
 fn through(pipeline: Pipeline, morsels: Morsels) -> Morsels {

@@ -40,7 +40,8 @@ impl Planner {
             return self.null_aware_join(join, sides);
         }
 
-        let [left, right] = sides.map(Relation::into_fragment);
+        let [left, right] = sides.map(Relation::into_unordered_fragment);
+        let (left, right) = (left?, right?);
         let inputs = [self.shuffle_side(&join, 0, left.clone())?, self.shuffle_side(&join, 1, right.clone())?];
         shuffle_join(&join, inputs, [&left, &right])
     }

@@ -14,7 +14,9 @@ use super::pushdown;
 use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
-use crate::operators::{Operator, RowLimit, ScanPath, placeholder, renaming, shared_partition_keys, with_inputs};
+use crate::operators::{
+    Operator, RowLimit, ScanPath, local, placeholder, renaming, shared_partition_keys, with_inputs,
+};
 use crate::staged::broadcast;
 use crate::staged::physical_plan::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
 
@@ -70,6 +72,25 @@ impl Relation {
             Relation::Small(plan) => Fragment::new(BranchSource::Once(plan.clone()), plan.schema(), 0),
         }
     }
+
+    /// Like [`Relation::into_fragment`], for rows whose order nothing sees. The partitions then share the reading of a table
+    /// that is small, but too much for one thread.
+    pub(super) fn into_unordered_fragment(self) -> Result<Fragment> {
+        let Relation::Small(plan) = &self else { return Ok(self.into_fragment()) };
+        Ok(spread(plan)?.unwrap_or_else(|| self.into_fragment()))
+    }
+}
+
+/// A small `plan` as a scan by all the partitions, if it is one pipeline over enough rows.
+fn spread(plan: &LogicalPlan) -> Result<Option<Fragment>> {
+    const ROWS_MIN: u64 = 1 << 18;
+    if let Some(rows) = ScanPath::from_scan(plan, Vec::new()).map(|path| path.table_rows()) {
+        let source = BranchSource::Scan { scan: plan.clone(), sampled: false };
+        return Ok((rows >= ROWS_MIN).then(|| Fragment::new(source, plan.schema(), rows)));
+    }
+    let Some(operator) = local::pipelined(plan) else { return Ok(None) };
+    let other = operator.other_inputs().pop().cloned();
+    spread(operator.input())?.map(|input| input.through(plan.clone(), operator.side, other)).transpose()
 }
 
 /// Accumulates the map phase and the stages of one query.
@@ -313,7 +334,8 @@ pub(super) fn way_into(sampled: Option<&[usize]>, side: usize) -> Option<&[usize
 fn union(inputs: &[Relation], schema: &DFSchemaRef) -> Result<Fragment> {
     let is_estimated = inputs.iter().any(Relation::is_estimated);
     let mut union = Fragment { branches: Vec::new(), schema: schema.clone(), rows: 0, is_estimated };
-    for input in inputs.iter().cloned().map(Relation::into_fragment) {
+    for input in inputs.iter().cloned() {
+        let input = input.into_unordered_fragment()?;
         // The operators that follow use the union's names, and a scan is filtered and pruned by name.
         let renaming = renaming(input.placeholder(), schema)?;
         let mut input = input.through(renaming, 0, None)?;
