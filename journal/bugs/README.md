@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 35 | 0 |
+| Lost data | 36 | 0 |
 | Wrong answers | 198 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 110 | 27 |
-| **All** | 415 | 28 |
+| Other broken promises | 111 | 26 |
+| **All** | 417 | 27 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -36,6 +36,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node deletes a file in `spills` that it did not make, if its name ends in `.spill`](programs-node-deletes-users-spill-file.md) | fixed | new |
 | [Once an old copy of the shared store is accepted, a stream's whole table is unreadable](store-accepted-copy-leaves-stream-unreadable.md) | fixed | new |
 | [An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made](store-accepted-copy-loses-its-last-seconds.md) | fixed | new |
+| [A stream's retention deletes records early if most clocks jump ahead](streams-clock-jump-expires-records.md) | fixed | new |
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
 | [An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat](streams-heartbeat-lands-in-old-store.md) | fixed | new |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
@@ -370,7 +371,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [After its first minute, `cluster up` on Ray returns as soon as one node answers, or says that Ray did not answer](clients-ray-up-ends-early.md) | fixed | new |
 | [The terminal shows an estimate's maximum of text or time as if it were final](clients-text-so-far.md) | fixed | clients 17 |
 | [Appending a tiny file ended the intervals of every sum over a sampled text table](estimates-lost-census.md) | fixed | new |
-| [`avg(epoch(b - a - grace))` has no interval from blocks, if `grace` may have months](estimates-none-for-a-difference-less-an-interval.md) | **open** | new |
+| [`avg(epoch(b - a - grace))` has no interval from blocks, if `grace` may have months](estimates-none-for-a-difference-less-an-interval.md) | fixed | new |
 | [An estimate that is made again after a takeover can, very rarely, differ in a last digit from the one of the same `seq`](estimates-one-seq-two-versions.md) | **open** | suite 5 |
 | [Rows of a skipped block failed a query, if that block was wholly in the sample](estimates-skipped-block-in-sample.md) | fixed | samples 13 |
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |

@@ -15,6 +15,10 @@ def query(rng: Random) -> str:
     partition, has_peers = rng.choice(PARTITIONS), rng.random() < 0.4
     order = rng.choice(ORDERS) + rng.choice(DIRECTIONS) + ("" if has_peers else ", id")
     window = f"{partition and 'PARTITION BY ' + partition} ORDER BY {order}"
+    if rng.random() < 0.2:
+        first, second = rng.choices(["rank", "dense_rank"] + ["row_number"] * (not has_peers), k=2)
+        ranked = f"SELECT id, {first}() OVER ({window}) AS a, {second}() OVER ({window}) AS b FROM t"
+        return f"SELECT * FROM ({ranked}) WHERE a {rng.choice(['=', '<', '<=', '<=', '>'])} {rng.randint(0, 5)}"
     calls = (f"{_call(rng, window, has_peers)} AS c{number}" for number in range(rng.randint(1, 3)))
     return f"SELECT id, {', '.join(calls)} FROM {rng.choice('tttuv')}"
 

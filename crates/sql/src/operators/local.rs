@@ -9,7 +9,7 @@ use arrow::array::new_null_array;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError, JoinType, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Window};
+use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan, Window};
 use firstlight_compute::aggregate::hash_keys;
 use firstlight_compute::{HashRange, Page, budget};
 

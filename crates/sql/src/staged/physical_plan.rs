@@ -17,7 +17,7 @@ use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::execution::caveats::Caveats;
-use crate::operators::{Operator, Order, ScanPath};
+use crate::operators::{Operator, Order, ScanPath, TopRanks};
 
 /// The map phase, the stages in dependency order, and the step that makes an answer.
 pub(crate) struct PhysicalPlan {
@@ -145,6 +145,8 @@ pub(crate) enum OutputMode {
     Observe(Aggregate, Vec<Vec<usize>>),
     /// Hash partitioning by the expressions of a projection.
     Shuffle(LogicalPlan, NullKeys),
+    /// The same for the input of a window, which is the second field, without rows that cannot have one of these ranks.
+    ShuffleLeading(LogicalPlan, Box<LogicalPlan>, TopRanks),
     /// Rows stay in their partition. A map task has none, so its rows are spread over all of them.
     Keep,
     /// Each partition's top k rows, to be broadcast.
@@ -277,7 +279,9 @@ impl StagePlan {
 impl OutputMode {
     pub(crate) fn plan(&self) -> Option<&LogicalPlan> {
         match self {
-            OutputMode::Shuffle(plan, _) | OutputMode::Range(_, plan) => Some(plan),
+            OutputMode::Shuffle(plan, _) | OutputMode::ShuffleLeading(plan, ..) | OutputMode::Range(_, plan) => {
+                Some(plan)
+            }
             OutputMode::Group(_)
             | OutputMode::Observe(..)
             | OutputMode::Keep

@@ -118,8 +118,12 @@ impl Values {
 pub(crate) fn share_of_pairs(keys: &[[Values; 2]], smaller_rows: f64) -> f64 {
     // A calendar covers centuries and the facts a few years, but the days that a query picks are among those years. So
     // what counts is the smaller domain, unless a side has more keys than that.
-    let choices =
-        keys.iter().map(|[one, other]| one.shared_with(other).domain.max(one.distinct()).max(other.distinct()));
+    let choices = keys.iter().map(|[one, other]| {
+        let shared = one.shared_with(other).domain;
+        // Such a side's filter may fall within the shared domain or outside it, so the estimate lies between the two.
+        let of_side = |it: &Values| if it.distinct() > shared { (it.distinct() * it.domain()).sqrt() } else { shared };
+        of_side(one).max(of_side(other))
+    });
     let (product, largest) = choices.fold((1.0, 1.0), |(product, largest), it| (product * it, it.max(largest)));
     // The columns of a composite key are not independent.
     1.0 / smaller_rows.min(product).max(largest)

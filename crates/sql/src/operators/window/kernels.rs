@@ -27,6 +27,13 @@ pub(crate) struct WindowKernels {
     calls: Vec<(Kernel, DataType)>,
 }
 
+/// The ranks of each partition that a query wants. Peers share a rank, so all of them count.
+#[derive(Clone, Copy)]
+pub(crate) struct TopRanks {
+    pub most: usize,
+    pub is_dense: bool,
+}
+
 enum Kernel {
     RowNumber,
     Rank(fn(Place) -> u64),
@@ -73,14 +80,7 @@ impl WindowKernels {
 
     /// Sorts decoded `rows`, and appends each call's values. Peers are put in the order of `ties`, or else keep their own.
     pub(crate) fn run(&self, rows: &RowBatch, ties: Option<&Order>) -> Result<RowBatch> {
-        let mut sorting = Sorting::new((0..rows.count as u32).collect());
-        let mut sort_by = |keys: &[(Expression, SortOptions)]| -> Result<Vec<u32>> {
-            for (key, options) in keys {
-                sorting.refine(&[SortColumn { values: key.evaluate(rows)?, options: Some(*options) }])?;
-            }
-            Ok(sorting.borders())
-        };
-        let layout = Layout { partitions: sort_by(&self.partition_by)?, peers: sort_by(&self.order_by)? };
+        let (mut sorting, layout) = self.sort(rows)?;
         if let Some(ties) = ties.filter(|_| sorting.has_ties() && self.calls.iter().any(|(it, _)| it.sees_ties())) {
             sorting.refine(&ties.keys(rows)?)?;
         }
@@ -91,6 +91,31 @@ impl WindowKernels {
             sorted.columns.push(cast_with_options(&kernel.run(&sorted, &layout)?, planned, &strictly)?);
         }
         Ok(sorted)
+    }
+
+    /// Drops the rows that rank too low within this batch alone, unless its first rows show that its partitions are small.
+    pub(crate) fn leading(&self, rows: RowBatch, ranks: TopRanks) -> Result<RowBatch> {
+        const ROWS_TRIED: usize = 1 << 10;
+        let partitions = self.sort(&rows.slice(0, ROWS_TRIED))?.1.partitions.len() - 1;
+        if partitions > ROWS_TRIED / 16 || partitions.saturating_mul(ranks.most) >= rows.count {
+            return Ok(rows);
+        }
+        let (sorting, layout) = self.sort(&rows)?;
+        let ahead = |it: &Place| if ranks.is_dense { it.earlier_groups } else { it.peers.start - it.partition.start };
+        let kept = layout.places().filter(|it| ahead(it) < ranks.most).map(|it| sorting.rows[it.row]);
+        Ok(rows.take(&UInt32Array::from_iter_values(kept))?)
+    }
+
+    fn sort(&self, rows: &RowBatch) -> Result<(Sorting, Layout)> {
+        let mut sorting = Sorting::new((0..rows.count as u32).collect());
+        let mut sort_by = |keys: &[(Expression, SortOptions)]| -> Result<Vec<u32>> {
+            for (key, options) in keys {
+                sorting.refine(&[SortColumn { values: key.evaluate(rows)?, options: Some(*options) }])?;
+            }
+            Ok(sorting.borders())
+        };
+        let layout = Layout { partitions: sort_by(&self.partition_by)?, peers: sort_by(&self.order_by)? };
+        Ok((sorting, layout))
     }
 }
 

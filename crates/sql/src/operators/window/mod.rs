@@ -12,7 +12,7 @@ mod streamed;
 
 use datafusion::logical_expr::{Expr, Window};
 
-pub(crate) use self::kernels::WindowKernels;
+pub(crate) use self::kernels::{TopRanks, WindowKernels};
 pub(crate) use self::streamed::StreamedWindow;
 
 /// The `PARTITION BY` keys that all of a window operator's functions have in common.

@@ -49,6 +49,12 @@ impl Fragment {
         placeholder(&self.schema)
     }
 
+    /// A projection of these rows' `keys`.
+    pub(super) fn keyed_by(&self, keys: Vec<Expr>) -> Result<LogicalPlan> {
+        let keys = keys.into_iter().enumerate().map(|(place, key)| key.alias(format!("key{place}")));
+        Ok(LogicalPlan::Projection(Projection::try_new(keys.collect(), Arc::new(self.placeholder()))?))
+    }
+
     /// Appends `node` to every branch, with these rows as its input number `side` and `other` as any second input.
     pub(super) fn through(mut self, node: LogicalPlan, side: usize, other: Option<LogicalPlan>) -> Result<Fragment> {
         let mut inputs = Vec::from_iter(other);
@@ -152,6 +158,9 @@ impl Planner {
             && let Some(joined) = self.join_with_less_shuffling(join, sampled)?
         {
             return Ok(joined);
+        }
+        if let Some(filtered) = self.top_ranks(plan, sampled)? {
+            return Ok(filtered);
         }
         let may_recur = sampled.is_none() && matches!(plan, LogicalPlan::Aggregate(_));
         if let Some((_, planned)) = self.aggregates.iter().find(|(earlier, _)| may_recur && earlier == plan) {
@@ -271,9 +280,8 @@ impl Planner {
     }
 
     pub(super) fn shuffle(&mut self, fragment: Fragment, keys: Vec<Expr>, nulls: NullKeys) -> Result<Input> {
-        let keys = keys.into_iter().enumerate().map(|(place, key)| key.alias(format!("key{place}")));
-        let keys = Projection::try_new(keys.collect(), Arc::new(fragment.placeholder()))?;
-        self.exchange(fragment, OutputMode::Shuffle(LogicalPlan::Projection(keys), nulls))
+        let keys = fragment.keyed_by(keys)?;
+        self.exchange(fragment, OutputMode::Shuffle(keys, nulls))
     }
 
     /// Materialises a fragment, so that more than one stage can read its rows.
