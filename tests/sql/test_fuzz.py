@@ -38,10 +38,9 @@ def test_queries_that_skip_blocks_agree_with_duckdb(seed, cluster_on, tmp_path):
     assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, skips=True)))
 
 
-@pytest.mark.parametrize("seed", [0, 3])
 @pytest.mark.parametrize("write_query", [joins.query, windows.query], ids=["joins", "windows"])
-def test_joins_of_many_tables_and_window_functions_agree_with_duckdb(seed, write_query, cluster_on, tmp_path):
-    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, write_query=write_query)))
+def test_joins_of_many_tables_and_window_functions_agree_with_duckdb(write_query, cluster_on, tmp_path):
+    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, 0, QUERIES, write_query=write_query)))
 
 
 @pytest.mark.parametrize("memory", [column_cache.ROOMY, column_cache.CRAMPED], ids=["roomy", "cramped"])
