@@ -249,6 +249,11 @@ impl Settings {
         DecodedColumns::new(self.decoded_bytes()).within_heap_of(self.memory.as_u64() / 3 * 2)
     }
 
+    /// How much of the memory may hold pages that shared scans have mapped ahead of their jobs.
+    pub(crate) fn shared_scan_bytes(&self) -> u64 {
+        self.memory.as_u64() / 32
+    }
+
     /// How much of the memory may hold tables' indexes. Samples' indexes, and Parquet footers, each get half as much.
     pub(crate) fn index_bytes(&self) -> u64 {
         (self.memory.as_u64() / 16).min(ByteSize::mib(512).as_u64())

@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::{Chunk, Failure};
-use firstlight_storage::tables::Fetch;
+use firstlight_model::{BlockId, Chunk, Failure};
+use firstlight_storage::tables::{Fetch, Table};
 
 pub use self::coverage::Coverage;
 pub use self::job_answer::{Carried, Precision, ProgramAnswer, WindowAnswers};
@@ -41,6 +41,16 @@ pub trait Program: Send + Sync {
     /// be `None` for all of a job's chunks or for none.
     fn fetch(&self, _chunk: &Chunk) -> Option<Fetch> {
         None
+    }
+
+    /// The table whose blocks the chunks read, if other jobs may share those reads.
+    fn scanned_table(&self) -> Option<&Table> {
+        None
+    }
+
+    /// The columns that `map` reads of a block of the [scanned table](Program::scanned_table).
+    fn columns_read(&self, _block: BlockId) -> Vec<usize> {
+        Vec::new()
     }
 
     /// Reads one chunk, and combines its rows into one page.

@@ -82,6 +82,12 @@ impl Scan {
         self.placement.seat(self.layout().node_of(map))
     }
 
+    /// The map that reads one of the table's own blocks, if that is needed.
+    pub fn map_reading(&self, block: BlockId) -> Option<MapId> {
+        let earlier = &self.needed[..self.needed.partition_point(|needed| needed.blocks.start <= block)];
+        earlier.last().filter(|needed| block < needed.blocks.end).map(|_| self.map_of(block))
+    }
+
     /// The map of a needed block.
     pub(super) fn map_of(&self, block: BlockId) -> MapId {
         let layout = self.layout();

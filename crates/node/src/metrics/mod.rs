@@ -35,6 +35,7 @@ pub(crate) struct Metrics {
     pub(crate) windows_saved: Counter,
     pub(crate) job_state_writes: Counter,
     pub(crate) chunks_mapped: Counter,
+    pub(crate) chunks_shared: Counter,
     pub(crate) shuffle_bytes: Counter,
     pub(crate) checkpoint_bytes: Counter,
     pub(crate) streams: StreamMetrics,
@@ -89,6 +90,7 @@ impl Metrics {
             ("windows_saved", "Windows that this node's coordinators made and stored", &self.windows_saved),
             ("job_state_writes", "Job states that this node's coordinators stored", &self.job_state_writes),
             ("chunks_mapped", "Chunks mapped here, reruns included", &self.chunks_mapped),
+            ("chunks_shared", "Chunks that were mapped from another job's read", &self.chunks_shared),
             ("shuffle_bytes", "Bytes given to reducers, resends included", &self.shuffle_bytes),
             ("checkpoint_bytes", "Bytes written to checkpoints", &self.checkpoint_bytes),
         ] {

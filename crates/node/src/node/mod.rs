@@ -201,6 +201,7 @@ impl Node {
             rollback_detector: rollback_detector.clone(),
             answer_quota: Arc::new(AnswerQuota::new(settings.kept_answer_bytes(), settings.retention)),
             inline_result_bytes: settings.inline_results.as_u64(),
+            shared_scan_bytes: settings.shared_scan_bytes(),
             lifecycle: lifecycle.clone(),
             pool: pool.clone(),
             clock,

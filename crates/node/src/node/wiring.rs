@@ -44,7 +44,7 @@ use crate::streams::continuous::ContinuousPlanner;
 use crate::streams::freezes::Freezes;
 use crate::streams::ingest::Ingest;
 use crate::streams::sequencing::Sequencing;
-use crate::worker::{ReportOutbox, WorkerServices, Workers};
+use crate::worker::{ReportOutbox, SharedScans, WorkerServices, Workers};
 
 /// The services from which a node's parts are built.
 pub(super) struct Wiring {
@@ -68,6 +68,7 @@ pub(super) struct Wiring {
     pub(super) rollback_detector: RollbackDetector,
     pub(super) answer_quota: Arc<AnswerQuota>,
     pub(super) inline_result_bytes: u64,
+    pub(super) shared_scan_bytes: u64,
 }
 
 impl Wiring {
@@ -193,6 +194,7 @@ impl Wiring {
             loader: self.loader.clone(),
             pool: self.pool.clone(),
             run_store: self.run_store.clone(),
+            shared_scans: Arc::new(SharedScans::new(self.shared_scan_bytes)),
         }))
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use firstlight_compute::{MapOutput, Program, Result};
+use firstlight_model::JobId;
 use firstlight_protocol::{ChunkOutcome, ChunkTotals, ChunkWork};
 
 use super::data::Data;
@@ -13,25 +14,38 @@ use super::program::YieldingProgram;
 use super::scope::JobScope;
 use crate::scheduler::{Priority, failure_of_panic, own_thread_time};
 
-/// Runs `work` on the calling thread, charged to the job's account. A panic in the job's code becomes a failure.
+/// Runs `work` on the calling thread. Its chunk is not read if a shared scan has its output `ready`.
 pub(super) fn map_chunk(
     scope: &Arc<JobScope>,
     program: Arc<dyn Program>,
     work: &ChunkWork<Data>,
+    ready: Option<MapOutput>,
 ) -> Result<ChunkOutcome> {
     let program = YieldingProgram::new(program, scope.clone());
-    let account = scope.account();
-    let pause = scope.pool().pause(Priority::Of(scope.job.id), scope.ended.clone());
     let (began, used_before) = (Instant::now(), own_thread_time());
     // A user's code runs in another process or thread, whose processor time is not known here.
     let took = || if scope.is_user_code() { began.elapsed() } else { own_thread_time().saturating_sub(used_before) };
-    let task = || account.run(pause, || map_into_parcel(work, &program, took));
+    run_mapping(scope, scope.job.id, || {
+        let output = ready.map_or_else(|| program.map(&work.chunk), Ok)?;
+        add_to_parcel(work, output, &program, took)
+    })
+}
+
+/// Runs a job's `mapping`, charged to its account, in the turn of the job `scheduled`. A panic becomes a failure.
+pub(super) fn run_mapping<T>(scope: &JobScope, scheduled: JobId, mapping: impl FnOnce() -> Result<T>) -> Result<T> {
+    let pause = scope.pool().pause(Priority::Of(scheduled), scope.ended.clone());
+    let task = || scope.account().run(pause, mapping);
     catch_unwind(AssertUnwindSafe(task)).unwrap_or_else(|panic| Err(failure_of_panic(&*panic)))
 }
 
-fn map_into_parcel(work: &ChunkWork<Data>, program: &dyn Program, took: impl Fn() -> Duration) -> Result<ChunkOutcome> {
+fn add_to_parcel(
+    work: &ChunkWork<Data>,
+    output: MapOutput,
+    program: &dyn Program,
+    took: impl Fn() -> Duration,
+) -> Result<ChunkOutcome> {
     let ChunkWork { chunk, into: parcel, .. } = work;
-    let MapOutput { page, weight, skipped_records } = program.map(chunk)?;
+    let MapOutput { page, weight, skipped_records } = output;
     let bytes = page.batch().get_array_memory_size() as u64;
     let digest = Wrapping(program.digest(&page)?);
     parcel.add_page(&chunk.id.into(), page)?;

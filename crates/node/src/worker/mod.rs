@@ -11,6 +11,7 @@
 //! | `pause_points` | holds a job where a test asks |
 //! | `prefetcher` | fetches the blocks of the next chunks from an object store |
 //! | `mapper` | maps one chunk into its parcel |
+//! | `shared_scans` | maps a block that missed the cache for the other jobs that will need it |
 //! | `shuffle` | sends slices and other runs to other nodes, and asks them for theirs |
 //! | `reducer` | merges a partition's state at a cut, and computes its partial result |
 //! | `stage`, `stage_runner` | compute a stage on one partition; share the threads between stages and chunks |
@@ -29,6 +30,7 @@ mod reducer;
 mod reports;
 mod scope;
 mod services;
+mod shared_scans;
 mod shuffle;
 mod stage;
 mod stage_runner;
@@ -40,4 +42,5 @@ mod workers;
 
 pub(crate) use self::reports::ReportOutbox;
 pub(crate) use self::services::WorkerServices;
+pub(crate) use self::shared_scans::SharedScans;
 pub(crate) use self::workers::Workers;

@@ -6,6 +6,7 @@ use firstlight_compute::runs::RunStore;
 use firstlight_transport::Exchange;
 
 use super::reports::ReportOutbox;
+use super::shared_scans::SharedScans;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
 use crate::cluster::health::HealthMonitor;
@@ -36,4 +37,5 @@ pub(crate) struct WorkerServices {
     /// The compute threads for queries. Users' programs run on a separate pool, which the loader has.
     pub(crate) pool: Pool,
     pub(crate) run_store: RunStore,
+    pub(crate) shared_scans: Arc<SharedScans>,
 }

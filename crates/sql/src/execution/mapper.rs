@@ -18,7 +18,7 @@ use crate::operators::{Grouping, Pipeline, Sink};
 
 /// The map task's part of a single-stage query.
 pub(crate) struct Mapper {
-    reader: ScanReader,
+    pub reader: ScanReader,
     pipeline: Pipeline,
     /// For a query with a `LIMIT` and no aggregate, the top-k that is pushed down into each chunk.
     limit: Option<TopK>,

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill};
 use firstlight_model::api::Column;
-use firstlight_model::{Chunk, Failure, Plan};
+use firstlight_model::{BlockId, Chunk, Failure, Plan};
+use firstlight_storage::tables::Table;
 
 use super::answers::AnswerBuilder;
 use super::caveats::Caveats;
@@ -64,6 +65,14 @@ impl Program for SampledProgram {
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
         self.mapper.fetch(chunk.block)
+    }
+
+    fn scanned_table(&self) -> Option<&Table> {
+        Some(&self.mapper.reader.table)
+    }
+
+    fn columns_read(&self, block: BlockId) -> Vec<usize> {
+        self.mapper.reader.columns_of(block)
     }
 
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {

@@ -19,7 +19,7 @@ use crate::error::Result;
 use crate::operators::{Pruner, ScanPath, Sink};
 
 pub(crate) struct ScanReader {
-    table: Arc<Table>,
+    pub table: Arc<Table>,
     scan_filter: ScanFilter,
     /// Present if the scan starts with the table's kept sample.
     sample: Option<SampleReader>,
@@ -60,12 +60,17 @@ impl ScanReader {
         self
     }
 
-    /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
-    pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        let columns = match self.in_sample(block) {
+    /// The columns that are decoded from `block`.
+    pub(crate) fn columns_of(&self, block: BlockId) -> Vec<usize> {
+        match self.in_sample(block) {
             Some((sample, sample_block)) => sample.columns_of(sample_block),
             None => self.scan_filter.for_block(block).columns,
-        };
+        }
+    }
+
+    /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
+    pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
+        let columns = self.columns_of(block);
         let fetch = match &self.sample {
             Some(sample) => sample.fetch(block, columns),
             None => self.table.fetch(block, &columns),

@@ -8,17 +8,20 @@
 //! | --- | --- | --- | --- |
 //! | Two protected tiers | samples' lowest levels, and their next few | on its first miss | others of the same tier |
 //! | The rest of the memory | all else, and what a full tier cannot | on its second, or its first among many jobs | any column; a shortage of memory |
+//! | [Shared reads](super::SharedRead) | the blocks that several jobs are now reading | on its first miss | nothing |
 //! | The node's disk | whatever was admitted | | its own bound |
 //!
 //! Packing costs time and fresh memory, which a single scan would never earn back. `journal/151-the-packed-cache.md` and
 //! `journal/41-fresh-memory.md` have what else was tried.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use firstlight_model::Level;
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -56,6 +59,8 @@ type Columns = Cache<ColumnKey, Arc<PackedColumn>, Size>;
 pub struct DecodedColumns {
     tiers: [Columns; TIER_ENDS.len()],
     unprotected: Columns,
+    /// The columns of each block that is in a shared read, by their digests.
+    pinned: Mutex<HashMap<BlockName, HashMap<u128, Arc<PackedColumn>>>>,
     files: Option<ColumnFiles>,
     /// Digests of the keys that have been missed lately.
     missed: Cache<u64, ()>,
@@ -94,6 +99,7 @@ impl DecodedColumns {
         DecodedColumns {
             tiers: TIER_ENDS.map(|_| part(capacity_bytes / TIER_SHARE)),
             unprotected: part(limit_bytes),
+            pinned: Mutex::default(),
             files: None,
             missed: Cache::new(MISSES_MIN.max(8 * columns_in(capacity_bytes))),
             capacity_bytes,
@@ -173,8 +179,27 @@ impl DecodedColumns {
 
     /// Whether a lookup would now find the column.
     pub(super) fn contains(&self, key: ColumnKey) -> bool {
-        let is_in_memory = self.tiers.iter().chain([&self.unprotected]).any(|part| part.contains_key(&key));
-        is_in_memory || self.files.as_ref().is_some_and(|files| files.contains(key))
+        self.is_in_memory(key) || self.files.as_ref().is_some_and(|files| files.contains(key))
+    }
+
+    pub(super) fn is_in_memory(&self, key: ColumnKey) -> bool {
+        self.tiers.iter().chain([&self.unprotected]).any(|part| part.contains_key(&key))
+    }
+
+    /// Whether a new column would evict none for some time.
+    pub(super) fn has_room(&self) -> bool {
+        self.unprotected.weight() < self.unprotected.capacity() / 4 * 3
+    }
+
+    /// Holds each column of a block that is read from now until it is unpinned. Returns false if it is pinned already.
+    pub(super) fn pin(&self, block: BlockName) -> bool {
+        let mut pinned = self.pinned.lock();
+        !pinned.contains_key(&block) && pinned.insert(block, HashMap::new()).is_none()
+    }
+
+    pub(super) fn unpin(&self, block: BlockName) {
+        // The columns are freed after the lock.
+        let _columns = self.pinned.lock().remove(&block);
     }
 
     /// Whether the node can spare the memory to collect a column whose values may be long.
@@ -205,12 +230,14 @@ impl DecodedColumns {
 
     fn admits(&self, key: ColumnKey, kind: BlockKind) -> bool {
         let has_disk = self.files_for(kind).is_some();
-        // A full cache would evict a column that has proved itself for one that has not.
-        let has_room = self.unprotected.weight() < self.unprotected.capacity() / 4 * 3;
+        if self.pinned.lock().contains_key(&key.0) {
+            return true;
+        }
         if self.capacity_bytes == 0 && !has_disk {
             return false;
         }
-        if self.tier_of(kind).is_some() || self.is_shared.load(Relaxed) && has_room {
+        // A full cache would evict a column that has proved itself for one that has not.
+        if self.tier_of(kind).is_some() || self.is_shared.load(Relaxed) && self.has_room() {
             return true;
         }
         let digest = (key.0.0 ^ key.1) as u64;
@@ -222,10 +249,12 @@ impl DecodedColumns {
     }
 
     fn in_memory(&self, key: ColumnKey, kind: BlockKind) -> Option<Arc<PackedColumn>> {
-        self.tier_of(kind).and_then(|tier| tier.get(&key)).or_else(|| self.unprotected.get(&key))
+        let cached = self.tier_of(kind).and_then(|tier| tier.get(&key)).or_else(|| self.unprotected.get(&key));
+        cached.or_else(|| self.pinned.lock().get(&key.0)?.get(&key.1).cloned())
     }
 
     fn hold(&self, key: ColumnKey, kind: BlockKind, column: Arc<PackedColumn>) {
+        self.pinned.lock().entry(key.0).and_modify(|columns| _ = columns.insert(key.1, column.clone()));
         let tier = self.tier_of(kind);
         tier.into_iter().for_each(|tier| tier.insert(key, column.clone()));
         if tier.is_none_or(|tier| tier.weight() >= tier.capacity() / 8 * 7 || !tier.contains_key(&key)) {

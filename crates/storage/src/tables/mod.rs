@@ -40,6 +40,7 @@ mod remote;
 mod sample;
 mod scan_batch;
 mod seal;
+mod shared_read;
 mod snapshot;
 mod source;
 mod stamps;
@@ -70,6 +71,7 @@ pub use self::sample::{
 pub use self::scan_batch::{ScanBatch, ScanColumn};
 pub use self::seal::finish_sealed;
 pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_seal};
+pub use self::shared_read::SharedRead;
 pub use self::snapshot::Table;
 pub use self::source::{Occasion, Snapshot, SnapshotSource, SourceState, source_of};
 pub use self::statistics::ColumnStatistics;

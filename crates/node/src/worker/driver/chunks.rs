@@ -37,10 +37,19 @@ impl ChunkSource for WorkerDriver {
 
         let fetched = self.prefetcher.take(work.chunk.block);
         let began = Instant::now();
-        let outcome = fetched.and_then(|()| map_chunk(&self.scope, program, &work));
+        let ready = self.shared_scan.begin(work.chunk.block);
+        self.services.metrics.chunks_shared.inc_by(ready.is_some().into());
+        // The time that answers wait for is not spent on other jobs.
+        let may_lead = ready.is_none() && !for_refresh && !work.rerun;
+        let ride = may_lead.then(|| self.shared_scan.lead(&*program, work.chunk.block)).flatten();
+        let outcome = fetched.and_then(|()| map_chunk(&self.scope, program, &work, ready));
+        let took = outcome.as_ref().ok().inspect(|it| self.shared_scan.on_mapped(it.bytes)).map(|it| it.took);
         self.stage_runner.on_chunk(began.elapsed());
         self.services.metrics.chunks_mapped.inc();
         self.step(|worker, _| worker.on_mapped(work.parcel, outcome));
+        if let Some((ride, took)) = ride.zip(took) {
+            ride.map_for_riders(took);
+        }
     }
 }
 
@@ -77,7 +86,7 @@ impl WorkerDriver {
 
     /// Starts fetching the blocks that the worker will soon want, and says whether the first of them is here.
     fn prefetch(self: &Arc<Self>, worker: &mut Worker<Data>, program: &dyn Program, priority: MapPriority) -> bool {
-        let plan = self.prefetcher.plan(|count| worker.upcoming(count), |chunk| program.fetch(chunk));
+        let plan = self.prefetcher.plan(|count| worker.upcoming(count), |chunk| self.shared_scan.fetch(program, chunk));
         if !plan.fetches.is_empty() {
             worker.on_remote_reads();
             let is_opening = matches!(worker.assignment().phase, Phase::Opening { .. }) && priority == MapPriority::Due;

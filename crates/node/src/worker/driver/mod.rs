@@ -32,6 +32,7 @@ use super::pause_points::PausePoint;
 use super::prefetcher::Prefetcher;
 use super::scope::JobScope;
 use super::services::WorkerServices;
+use super::shared_scans::SharedScan;
 use super::shuffle::{ShuffleClient, ShuffleSender};
 use super::stage_runner::StageRunner;
 use super::table::WorkerTable;
@@ -61,6 +62,7 @@ pub(crate) struct WorkerDriver {
     /// Where a test holds the job.
     pause_point: Option<PausePoint>,
     prefetcher: Prefetcher,
+    shared_scan: SharedScan,
     sender: ShuffleSender,
     client: ShuffleClient,
     checkpointer: Checkpointer,
@@ -121,6 +123,7 @@ impl WorkerDriver {
             }),
             pause_point: PausePoint::of(&job.plan, even_share_of_chunks),
             prefetcher: Prefetcher::new(job.id, threads),
+            shared_scan: SharedScan::new(services.shared_scans.clone(), scope.clone()),
             sender: ShuffleSender::new(scope.clone(), transfer.clone(), client.clone(), threads, nodes),
             client,
             checkpointer: Checkpointer::new(scope.clone(), transfer, store, services.metrics.clone(), services.clock),
@@ -147,6 +150,7 @@ impl WorkerDriver {
             let worker = state.worker.as_mut()?;
             let now = self.services.clock.now();
             let outcome = event(worker, now);
+            self.shared_scan.follow(Some(worker.assignment()).filter(|_| !self.is_cancelled.load(Relaxed)));
             // The scheduler is told under the lock, so that an older demand never overwrites a newer one.
             let demand = self.demand(worker);
             if state.demand != demand {
@@ -195,6 +199,7 @@ impl WorkerDriver {
     pub(super) fn end(&self) {
         let id = self.scope.job.id;
         let worker = self.state.lock().worker.take();
+        self.shared_scan.follow(None);
         self.scope.ended.cancel();
         self.scope.job.ended.cancel();
         self.stage_runner.fail_waiting();
