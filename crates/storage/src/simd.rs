@@ -53,6 +53,33 @@ pub fn extend_mapped<S: Copy, T>(converted: &mut Vec<T>, values: &[S], convert: 
     unsafe { converted.set_len(converted.len() + values.len()) };
 }
 
+/// `combine` of each pair of `left` and `right`, by a [`vectorised`] loop.
+pub fn zipped<L: Copy, R: Copy, T>(left: &[L], right: &[R], combine: impl Fn(L, R) -> T) -> Vec<T> {
+    #[inline(always)]
+    fn write<L: Copy, R: Copy, T>(slots: &mut [MaybeUninit<T>], left: &[L], right: &[R], combine: impl Fn(L, R) -> T) {
+        for row in 0..slots.len().min(left.len()).min(right.len()) {
+            slots[row].write(combine(left[row], right[row]));
+        }
+    }
+    let (mut combined, right) = (Vec::with_capacity(left.len()), &right[..left.len()]);
+    let slots = &mut combined.spare_capacity_mut()[..left.len()];
+    vectorised(
+        #[inline(always)]
+        move || write(slots, left, right, combine),
+    );
+    // SAFETY: a slot has been written for each pair.
+    unsafe { combined.set_len(left.len()) };
+    combined
+}
+
+/// The entry of each of `codes`. A code past the last, as one under a NULL may be, gets any value.
+pub fn gathered<T: Copy + Default>(entries: &[T], codes: &[u16]) -> Vec<T> {
+    match entries.len().checked_sub(1) {
+        Some(last) => codes.iter().map(|&code| entries[usize::from(code).min(last)]).collect(),
+        None => vec![T::default(); codes.len()],
+    }
+}
+
 /// The least and the greatest of `values`, unless there are none.
 pub fn bounds<T: Copy + Ord>(values: &[T]) -> Option<(T, T)> {
     let &first = values.first()?;
@@ -86,10 +113,25 @@ pub fn test_each<T: Copy>(bits: &mut [u64], values: &[[T; 64]], passes: impl Fn(
 
 /// Calls `update` on each of `values`, with its bit of `mask`. Unlike a walk over the set bits, it never branches.
 pub fn update_by_mask<T>(values: &mut [T], mask: &BooleanBuffer, update: impl Fn(&mut T, bool)) {
-    let words = Vec::from_iter(mask.bit_chunks().iter_padded());
-    let (whole, rest) = values[..mask.len()].as_chunks_mut::<16>();
+    update_by_words(&mut values[..mask.len()], &words_of(mask), update);
+}
+
+/// The bits of `mask`, padded with zeros to whole words.
+pub fn words_of(mask: &BooleanBuffer) -> Vec<u64> {
+    let (chunks, mut words) = (mask.bit_chunks(), Vec::with_capacity(mask.len() / 64 + 16));
+    match mask.offset() {
+        0 => words.extend(mask.values().as_chunks().0[..chunks.chunk_len()].iter().map(|&it| u64::from_le_bytes(it))),
+        _ => words.extend(chunks.iter()),
+    }
+    words.extend((chunks.remainder_len() > 0).then(|| chunks.remainder_bits()));
+    words
+}
+
+/// Like [`update_by_mask`], with the mask's [words](words_of).
+pub fn update_by_words<T>(values: &mut [T], words: &[u64], update: impl Fn(&mut T, bool)) {
+    let (whole, rest) = values.as_chunks_mut::<16>();
     let first_of_rest = whole.len() * 16;
-    rest.iter_mut().zip(first_of_rest..).for_each(|(value, row)| update(value, mask.value(row)));
+    rest.iter_mut().zip(first_of_rest..).for_each(|(value, row)| update(value, words[row / 64] >> (row % 64) & 1 == 1));
     vectorised(
         #[inline(always)]
         move || {
@@ -104,7 +146,7 @@ pub fn update_by_mask<T>(values: &mut [T], mask: &BooleanBuffer, update: impl Fn
 }
 
 /// Sets to `filling` those of `values` whose bit of `mask` is `bit`.
-pub fn fill_where(values: &mut [u32], mask: &BooleanBuffer, bit: bool, filling: u32) {
+pub fn fill_where<T: Copy>(values: &mut [T], mask: &BooleanBuffer, bit: bool, filling: T) {
     update_by_mask(values, mask, move |value, is_set| *value = select_unpredictable(is_set == bit, filling, *value));
 }
 
@@ -182,15 +224,16 @@ mod x86 {
         macro_rules! has {
             ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
         }
-        static FOUND: LazyLock<Extensions> = LazyLock::new(|| match has!("avx2", "bmi1", "bmi2", "lzcnt", "popcnt") {
-            true if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi2") => Extensions::Avx512,
-            true => Extensions::Avx2,
-            false => Extensions::None,
-        });
+        static FOUND: LazyLock<Extensions> =
+            LazyLock::new(|| match has!("avx2", "fma", "bmi1", "bmi2", "lzcnt", "popcnt") {
+                true if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi2") => Extensions::Avx512,
+                true => Extensions::Avx2,
+                false => Extensions::None,
+            });
         *FOUND
     }
 
-    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+    #[target_feature(enable = "avx2,fma,bmi1,bmi2,lzcnt,popcnt")]
     pub fn with_avx2<T>(kernel: impl FnOnce() -> T) -> T {
         kernel()
     }
@@ -228,13 +271,17 @@ mod x86 {
 
     #[target_feature(enable = "bmi2,popcnt")]
     pub fn compress_bits(bits: impl Iterator<Item = u64>, mask: &[u64], count: usize) -> Vec<u64> {
-        let (mut compressed, mut kept) = (vec![0; count / 64 + 2], 0);
+        let (mut compressed, mut kept, mut open) = (vec![0; count / 64 + 1], 0, 0);
         for (word, &marked) in bits.zip(mask) {
             let shifted = u128::from(_pext_u64(word, marked)) << (kept % 64);
-            compressed[kept / 64] |= shifted as u64;
-            compressed[kept / 64 + 1] = (shifted >> 64) as u64;
-            kept += marked.count_ones() as usize;
+            // The word that is being filled stays in a register, so that no step waits for the last one's store.
+            open |= shifted as u64;
+            compressed[kept / 64] = open;
+            let count = marked.count_ones() as usize;
+            open = std::hint::select_unpredictable(kept % 64 + count >= 64, (shifted >> 64) as u64, open);
+            kept += count;
         }
+        compressed[kept / 64] = open;
         compressed
     }
 }

@@ -14,10 +14,13 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::arrays::{SHORT_BYTES, binary_of_short, binary_of_values};
-use super::dictionary::{DictionaryEncoded, logical_nulls, look_up};
+use super::dictionary::{DictionaryEncoded, logical_nulls};
 use super::encoding::{Encoding, cast};
 use super::error::failure;
 use crate::error::Result;
+
+/// A dictionary's strings are mostly distinct, so room for them is made at once. Those of rows may all be the same.
+const RESERVED_STRINGS_MAX: usize = 1024;
 
 pub(super) struct Column {
     /// A word for each row or, if there are `codes`, for each dictionary entry. The word under a NULL is arbitrary.
@@ -70,26 +73,19 @@ impl Column {
         Ok(Column { words, codes: None, nulls: nulls_of(batches), stored_type: encoding.stored_type(), strings })
     }
 
-    pub fn is_dictionary_encoded(&self) -> bool {
-        self.codes.is_some()
+    /// Each row's place among `words`, if those are a dictionary's.
+    pub fn codes(&self) -> Option<&ScalarBuffer<u16>> {
+        self.codes.as_ref()
     }
 
     pub fn is_of_strings(&self) -> bool {
         self.stored_type == DataType::Binary
     }
 
-    /// [`for_rows`](Self::for_rows) of some numbers. If each is its own entry's place, they need not be looked up.
-    pub fn numbers_for_rows(&self, for_words: Vec<u32>) -> Vec<u32> {
-        match &self.codes {
-            Some(codes) if for_words.iter().copied().eq(0..for_words.len() as u32) => simd::mapped(codes, u32::from),
-            _ => self.for_rows(for_words),
-        }
-    }
-
     /// Expands a value for each of `words` into a value for each row.
-    pub fn for_rows<T: Copy>(&self, for_words: Vec<T>) -> Vec<T> {
+    pub fn for_rows<T: Copy + Default>(&self, for_words: Vec<T>) -> Vec<T> {
         match &self.codes {
-            Some(codes) => look_up(&for_words, codes).collect(),
+            Some(codes) => simd::gathered(&for_words, codes),
             None => for_words,
         }
     }
@@ -195,6 +191,7 @@ fn append(stored: &ArrayRef, strings: &mut StringInterner, words: &mut Vec<i64>)
         DataType::Int64 => words.extend_from_slice(stored.as_primitive::<Int64Type>().values()),
         _ => {
             let values: &BinaryArray = stored.as_binary();
+            strings.reserve(values.len().min(RESERVED_STRINGS_MAX));
             words.extend(values.iter().map(|value| value.map_or(0, |value| strings.intern(value).into())));
         }
     }
@@ -223,6 +220,11 @@ impl StringInterner {
             Some((padded, string.len()))
         };
         (self.spans.len() < count).then(|| (0..self.spans.len()).map(pad).collect())?
+    }
+
+    fn reserve(&mut self, strings: usize) {
+        self.spans.reserve(strings);
+        self.codes.reserve(strings, |&(hash, _)| hash);
     }
 
     fn intern(&mut self, value: &[u8]) -> u32 {

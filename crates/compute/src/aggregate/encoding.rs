@@ -13,6 +13,7 @@ use arrow::datatypes::{
 use arrow::row::{RowConverter, SortField};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use firstlight_model::Failure;
+use firstlight_storage::tables::expand;
 
 use super::comparable;
 use super::error::failure;
@@ -199,6 +200,9 @@ pub(super) fn plain(data_type: &DataType) -> &DataType {
 pub(super) fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     if array.data_type() == to {
         return Ok(array.clone());
+    }
+    if let Some(dictionary) = array.as_any_dictionary_opt().filter(|it| it.values().data_type() == to) {
+        return expand(dictionary).map_err(failure);
     }
     cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() }).map_err(failure)
 }

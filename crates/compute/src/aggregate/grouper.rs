@@ -10,7 +10,9 @@ use firstlight_model::{BlockId, Failure};
 use super::alignment::Alignment;
 use super::column::Column;
 use super::grouping::Groups;
+use super::key_codes::KeyCodes;
 use super::retiring::RetiredRows;
+use super::routes::RowGroups;
 use super::state::GroupedRows;
 use super::{Aggregation, Observe, arrange_keys, hash};
 use crate::budget::reserve_if_large;
@@ -115,36 +117,41 @@ impl<'a> Grouper<'a> {
         let keys = aggregation.keys.iter().zip(self.keys);
         let keys =
             keys.map(|(encoding, batches)| Column::of_entries(encoding, &batches)).collect::<Result<Vec<_>>>()?;
-        let groups = Groups::among(&keys, self.rows);
-        let count = groups.as_ref().map_or(self.rows, |groups| groups.representatives.len());
-        reserve_if_large(count * (ALIGNMENT_BYTES + KEY_BYTES * keys.len()))?;
-
-        // If hashing found the groups, only one row of each is aligned. Otherwise all the rows are, which groups them.
-        let stored = |key: Column| match &groups {
-            Some(groups) => key.take(&groups.representatives),
-            None => key.all(),
+        let (mut columns, groups) = match KeyCodes::of(&keys, self.rows) {
+            Some(codes) => codes.into_groups()?,
+            None => group_by_hashes(keys, self.rows)?,
         };
-        let keys = keys.into_iter().map(stored).collect::<Result<Vec<_>>>()?;
-        let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
-        let mut columns = arrange_keys(&alignment, &keys)?;
-        drop(keys);
-        let (mut group_of_row, mut sizes) = match groups {
-            Some(groups) => groups.into_page_order(alignment.targets(), alignment.groups()),
-            None => alignment.into_targets_and_sizes(),
-        };
-
-        let (groups, all) = (sizes.len(), (&mut group_of_row[..], &mut sizes));
+        let mut rows = GroupedRows::of(groups, &self.arguments, &self.filters);
         let has_retired = self.retired.iter().any(BooleanBuffer::has_true);
-        let retired = has_retired.then(|| RetiredRows::split_off(&self.retired, all, &self.arguments, &self.filters));
-
-        let rows = GroupedRows::new(group_of_row, sizes, &self.arguments, &self.filters);
+        let retired = has_retired.then(|| RetiredRows::split_off(&self.retired, &mut rows));
         for state in &aggregation.layout.states {
             reserve_if_large(self.rows * state.scratch_bytes() + rows.groups * size_of::<u64>())?;
-            let column = state.accumulate(&rows)?;
-            columns.push(if has_retired { column.slice(0, groups) } else { column });
+            columns.push(state.accumulate(&rows)?);
         }
         let Some(retired) = retired else { return aggregation.first_page(columns, &rows, observe, &self.units) };
         columns.push(retired?.observe(aggregation)?);
         aggregation.page(columns)
     }
+}
+
+/// The hash and key columns of the page of so many `rows`, and each row's place in that.
+fn group_by_hashes(keys: Vec<Column>, rows: usize) -> Result<(Vec<ArrayRef>, RowGroups)> {
+    let groups = Groups::among(&keys, rows);
+    let count = groups.as_ref().map_or(rows, |groups| groups.representatives.len());
+    reserve_if_large(count * (ALIGNMENT_BYTES + KEY_BYTES * keys.len()))?;
+
+    // If hashing found the groups, only one row of each is aligned. Otherwise all the rows are, which groups them.
+    let stored = |key: Column| match &groups {
+        Some(groups) => key.take(&groups.representatives),
+        None => key.all(),
+    };
+    let keys = keys.into_iter().map(stored).collect::<Result<Vec<_>>>()?;
+    let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
+    let columns = arrange_keys(&alignment, &keys)?;
+    drop(keys);
+    let (group_of_row, sizes) = match groups {
+        Some(groups) => groups.into_page_order(alignment.targets(), alignment.groups()),
+        None => alignment.into_targets_and_sizes(),
+    };
+    Ok((columns, RowGroups::listed(group_of_row, sizes)))
 }

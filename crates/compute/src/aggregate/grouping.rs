@@ -1,4 +1,5 @@
-//! Hash-based grouping of a chunk's rows, for when the groups are few, or some are far larger than the rest.
+//! Hash-based grouping of a chunk's rows, for when the keys are too wide for [16-bit codes](super::key_codes), yet the
+//! groups are few, or some are far larger than the rest.
 //!
 //! Invariant: after each key, two rows have the same code only if they agree on the keys so far. Keys are packed
 //! into one mixed-radix code, so however many there are, a row usually costs one look-up: in a directly indexed array
@@ -39,10 +40,7 @@ pub(super) struct Groups {
 impl Groups {
     /// Groups `rows` rows by `keys`, or returns `None` if there turn out to be too many groups.
     pub fn among(keys: &[Column], rows: usize) -> Option<Groups> {
-        let Some((first, others)) = keys.split_first() else {
-            let codes = Codes { codes: vec![0; rows], span: 1 };
-            return Some(Groups { codes, representatives: vec![0], sizes: vec![rows as u32] });
-        };
+        let (first, others) = keys.split_first()?;
         let may_cache = keys.iter().any(Column::is_of_strings);
         let pack = |codes: Codes, key| codes.pack(Codes::of(key, may_cache)?, may_cache);
         let mut codes = others.iter().try_fold(Codes::of(first, may_cache)?, pack)?;
@@ -82,7 +80,7 @@ impl Codes {
         let (least, greatest) = key.bounds();
         let (entries, range) = (&key.words, greatest.abs_diff(least));
         // A dictionary has far fewer entries than there are rows, so hash the entries, however many are distinct.
-        let (widest, max_distinct) = if key.is_dictionary_encoded() {
+        let (widest, max_distinct) = if key.codes().is_some() {
             (entries.len() as u64, entries.len())
         } else {
             (MAX_CODES - 1, MAX_HASHED_GROUPS)
@@ -94,7 +92,7 @@ impl Codes {
             }
             false => Codes::of_words(entries.iter().map(|&word| word as u64), max_distinct, may_cache)?,
         };
-        let mut codes = key.numbers_for_rows(codes);
+        let mut codes = key.for_rows(codes);
         // NULL gets the code after all the others.
         key.nulls.iter().for_each(|nulls| simd::fill_where(&mut codes, nulls.inner(), false, span as u32));
         span += u64::from(key.nulls.is_some());

@@ -31,7 +31,7 @@ pub(super) fn sums(
         for &factor in &factors[1..] {
             terms.iter_mut().zip(amounts_of(factor)).for_each(|(term, amount)| *term *= amount);
         }
-        sum_by_group(&rows.group_of_row, &terms, rows.groups, |term| term, |a, b| a + b)
+        sum_by_group(rows.group_of_row(), &terms, rows.groups, |term| term, |a, b| a + b)
     };
     products.iter().map(sum_of).collect()
 }
@@ -40,9 +40,10 @@ pub(super) fn sums(
 fn squares_and_cubes(state: &State, rows: &GroupedRows) -> Vec<[f64; 2]> {
     let (term, add) = (|x: f64| [x * x, x * x * x], |a: [f64; 2], b: [f64; 2]| [a[0] + b[0], a[1] + b[1]]);
     let Addends { routes, values, codes } = state.addends(rows);
+    let values = &values[..];
     let mut sums = match codes {
-        Some(codes) => sum_by_group(&routes, &codes, rows.groups + 1, |code| term(values[usize::from(code)]), add),
-        None => sum_by_group(&routes, &values, rows.groups + 1, term, add),
+        Some(codes) => sum_by_group(&routes, &codes, rows.groups + 1, move |code| term(values[usize::from(code)]), add),
+        None => sum_by_group(&routes, values, rows.groups + 1, term, add),
     };
     sums.pop();
     sums

@@ -25,7 +25,7 @@ impl Aggregation {
         // A *cell* is one group's rows in one unit. A level has 128 units, so each group has a bit for each of its cells.
         let first_unit = replicate_number(level, 0);
         let bits_of_rows = || {
-            rows.group_of_row.iter().zip(units).map(|(&group, unit)| (group as usize, 1_u128 << (unit - first_unit)))
+            rows.group_of_row().iter().zip(units).map(|(&group, unit)| (group as usize, 1_u128 << (unit - first_unit)))
         };
         let mut present = vec![0_u128; rows.groups];
         bits_of_rows().for_each(|(group, bit)| present[group] |= bit);

@@ -12,7 +12,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use datafusion::common::DFSchema;
 use firstlight_compute::{Page, runs};
-use firstlight_storage::tables::Selection;
+use firstlight_storage::tables::{Selection, expand};
 
 use super::sizes::{bytes_in, concat, decoded_bytes, reserve, take};
 
@@ -147,7 +147,7 @@ pub(super) fn decode(column: &ArrayRef) -> Result<ArrayRef> {
     match column.as_any_dictionary_opt() {
         Some(dictionary) => {
             reserve(decoded_bytes(column))?;
-            arrow::compute::take(dictionary.values(), dictionary.keys(), None)
+            expand(dictionary)
         }
         None => Ok(column.clone()),
     }

@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, lit};
 use firstlight_storage::tables::{count_marks, dictionary_of};
 
 use super::batch::may_be_dictionary;
+use super::time_grain::TimeGrain;
 use super::{Expression, RowBatch, is_comparison};
 
 /// Beyond this, testing every row for every condition costs more than it saves.
@@ -27,7 +28,7 @@ pub(super) enum AggregateInput {
         /// The result of each branch, and then of `ELSE`.
         results: ArrayRef,
     },
-    Other(Expression),
+    Other(Expression, Option<TimeGrain>),
 }
 
 impl AggregateInput {
@@ -38,21 +39,24 @@ impl AggregateInput {
                 let conditions = conditions.into_iter().map(|condition| Expression::compile(condition, schema));
                 Ok(AggregateInput::Choice { conditions: conditions.collect::<Result<_>>()?, results })
             }
-            _ => Expression::compile(expr, schema).map(AggregateInput::Other),
+            _ => Ok(AggregateInput::Other(Expression::compile(expr, schema)?, TimeGrain::of(expr, schema))),
         }
     }
 
     pub(super) fn mark_inputs(&self, live: &mut [bool]) {
         match self {
             AggregateInput::Choice { conditions, .. } => conditions.iter().for_each(|it| it.mark_inputs(live)),
-            AggregateInput::Other(expression) => expression.mark_inputs(live),
+            AggregateInput::Other(expression, _) => expression.mark_inputs(live),
         }
     }
 
     pub(super) fn evaluate(&self, rows: &RowBatch) -> Result<ArrayRef> {
         let (conditions, results) = match self {
             AggregateInput::Choice { conditions, results } => (conditions, results),
-            AggregateInput::Other(expression) => return expression.evaluate(rows),
+            AggregateInput::Other(expression, grain) => {
+                return expression
+                    .evaluate(grain.as_ref().and_then(|grain| grain.round(rows)).as_ref().unwrap_or(rows));
+            }
         };
         // A row's code is the number of conditions that it fails before it meets one.
         let mut failed_so_far: Vec<BooleanBuffer> = Vec::new();

@@ -33,6 +33,7 @@ mod sizes;
 mod sliding;
 pub(crate) mod sorter;
 mod streamed_window;
+mod time_grain;
 
 use std::sync::Arc;
 

@@ -20,8 +20,8 @@ use super::batch::decode;
 use super::{Expression, RowBatch};
 use crate::error::Result;
 
-const HOUR_S: i64 = 3_600;
-const DAY_S: i64 = 24 * HOUR_S;
+pub(super) const HOUR_S: i64 = 3_600;
+pub(super) const DAY_S: i64 = 24 * HOUR_S;
 
 /// From about 1700 to 2200. Nothing overflows there, even in nanoseconds, and every year has four digits.
 const TAME_S: std::ops::Range<i64> = -270 * 365 * DAY_S..230 * 365 * DAY_S;
@@ -131,7 +131,7 @@ fn without([low, high]: [ArrayRef; 2], unknown: &BooleanArray) -> Result<[ArrayR
 }
 
 /// For a date or a timestamp that has no other zone than UTC, so many of its ticks are so many seconds.
-fn ticks_of(data_type: &DataType) -> Option<(i64, i64)> {
+pub(super) fn ticks_of(data_type: &DataType) -> Option<(i64, i64)> {
     match data_type {
         DataType::Date32 => Some((1, DAY_S)),
         DataType::Timestamp(unit, zone) if zone.as_deref().is_none_or(|it| ["UTC", "+00:00"].contains(&it)) => {

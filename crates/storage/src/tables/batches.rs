@@ -13,7 +13,7 @@ use super::conversion::{cast_strictly, check_integers_kept};
 use super::decoded::{BlockKind, ColumnKey, DecodedColumns, Lookup};
 use super::decoder::{BATCH_ROWS, Decoder};
 use super::files::OpenFile;
-use super::packed::dictionary_of;
+use super::packed::{dictionary_of, expand};
 use super::scan_batch::{ScanBatch, ScanColumn};
 use super::{Format, Table, fetching, parquet, partitions, seal, text};
 
@@ -92,7 +92,6 @@ impl BlockBatches {
         let block = layout.block(id);
         let entry = &layout.files[block.file as usize];
         let block = entry.stored_range(block);
-        let file = layout.folder.open_cached(entry, table.caches.disk.as_ref())?;
         let is_in_folder =
             |field: &Field| layout.format != Format::Lines && partitions::is_constant(entry, field.name());
 
@@ -116,6 +115,9 @@ impl BlockBatches {
             }
             wanted.push((field.clone(), whole));
         }
+        let is_cached = cache.is_some() && wanted.iter().all(|(field, whole)| whole.is_some() || is_in_folder(field));
+        let unopened = is_cached.then(|| layout.folder.unopened(entry)).flatten();
+        let file = unopened.map_or_else(|| layout.folder.open_cached(entry, table.caches.disk.as_ref()), Ok)?;
         // In an object store, fetch all the remaining columns together, not one request at a time.
         fetching::buffer(&file, layout.format, block, &lacking(&wanted))?;
         let uncached = columns.iter().zip(&wanted).filter(|(_, (_, whole))| whole.is_none());
@@ -292,7 +294,7 @@ fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
             dictionary.keys().unary(i32::from),
             dictionary.values().clone(),
         )?)),
-        _ => take(dictionary.values(), dictionary.keys(), None),
+        _ => expand(dictionary),
     }
 }
 

@@ -97,29 +97,49 @@ impl Folder {
         let path = self.path_of(entry);
         let FileEntry { size_bytes, fingerprint, .. } = *entry;
         let is_immutable = self.is_managed || entry.logged.is_some();
-        let source = match Address::parse(&path.to_string_lossy())? {
+        let identity = FileIdentity { path, size_bytes, fingerprint };
+        let source = match Address::parse(&identity.path.to_string_lossy())? {
             Some(address) => FileSource::Store(RemoteFile::new(
                 ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned()).immutable(is_immutable),
                 size_bytes,
             )),
-            None => {
-                let file = crate::secrets::open(&path).map_err(|error| match error.kind() {
-                    ErrorKind::NotFound if self.is_managed => missing(&path, &error),
-                    _ => unreadable(&path, &error),
-                })?;
-                FileSource::Disk(file, self.clone())
-            }
+            None => FileSource::Disk(self.open_local(&identity)?.into(), self.clone()),
         };
-        let identity = FileIdentity { path, size_bytes, fingerprint };
-        let file = OpenFile(Arc::new(Opened {
-            source,
-            identity,
-            is_managed: self.is_managed,
-            log_schema: self.log_schema.clone(),
-            read_failure: OnceLock::new(),
-        }));
-        file.check_unchanged()?;
+        Ok(self.file_from(source, identity))
+    }
+
+    fn open_local(&self, listed: &FileIdentity) -> Result<File, Failure> {
+        let file = crate::secrets::open(&listed.path).map_err(|error| match error.kind() {
+            ErrorKind::NotFound if self.is_managed => missing(&listed.path, &error),
+            _ => unreadable(&listed.path, &error),
+        })?;
+        self.compare(listed, &file.metadata().map_err(|error| unreadable(&listed.path, &error))?)?;
         Ok(file)
+    }
+
+    /// A local file that is opened only if it is read, for a block whose columns are cached. That takes one system call
+    /// in place of five. `None` unless the file is as it was listed, and [`Folder::open`] then says why.
+    pub(super) fn unopened(&self, entry: &FileEntry) -> Option<OpenFile> {
+        let path = Some(self.path_of(entry)).filter(|path| path.is_absolute())?;
+        let now = path.metadata().ok()?;
+        let identity = FileIdentity { path, size_bytes: entry.size_bytes, fingerprint: entry.fingerprint };
+        self.compare(&identity, &now).ok()?;
+        Some(self.file_from(FileSource::Disk(OnceLock::new(), self.clone()), identity))
+    }
+
+    fn file_from(&self, source: FileSource, identity: FileIdentity) -> OpenFile {
+        let (is_managed, log_schema) = (self.is_managed, self.log_schema.clone());
+        OpenFile(Arc::new(Opened { source, identity, is_managed, log_schema, read_failure: OnceLock::new() }))
+    }
+
+    /// Fails unless a file that is `now` like this is the one that was `listed`.
+    fn compare(&self, listed: &FileIdentity, now: &Metadata) -> Result<(), Failure> {
+        match (now.len() == listed.size_bytes, self.is_managed) {
+            (true, true) => Ok(()),
+            (true, false) if self.log_schema.is_some() || self.fingerprint_of(now) == listed.fingerprint => Ok(()),
+            (false, true) => Err(damaged(&listed.path, "its size has changed")),
+            _ => Err(Failure::source_changed(listed.path.display())),
+        }
     }
 }
 
@@ -146,7 +166,7 @@ struct Opened {
 }
 
 enum FileSource {
-    Disk(File, Folder),
+    Disk(OnceLock<File>, Folder),
     Store(RemoteFile),
 }
 
@@ -178,13 +198,9 @@ impl OpenFile {
     /// every response is compared as it arrives.
     pub fn check_unchanged(&self) -> Result<(), Failure> {
         let (FileSource::Disk(file, folder), listed) = (&self.0.source, self.identity()) else { return Ok(()) };
-        let now = file.metadata().map_err(|error| unreadable(&listed.path, &error))?;
-        match (now.len() == listed.size_bytes, folder.is_managed) {
-            (true, true) => Ok(()),
-            (true, false) if folder.log_schema.is_some() || folder.fingerprint_of(&now) == listed.fingerprint => Ok(()),
-            (false, true) => Err(damaged(&listed.path, "its size has changed")),
-            _ => Err(Failure::source_changed(listed.path.display())),
-        }
+        // Nothing has been read of a file that was never opened.
+        let Some(file) = file.get() else { return Ok(()) };
+        folder.compare(listed, &file.metadata().map_err(|error| unreadable(&listed.path, &error))?)
     }
 
     /// Reads exactly `length` bytes. A corrupt file may name any range, so the range is checked before allocating.
@@ -236,7 +252,13 @@ impl Read for FileStream {
         let opened = &self.file.0;
         let length = self.range.end.saturating_sub(self.range.start).min(buffer.len() as u64) as usize;
         let file = match &opened.source {
-            FileSource::Disk(file, _) => file,
+            FileSource::Disk(file, folder) => match file.get() {
+                Some(file) => file,
+                None => {
+                    let late = folder.open_local(&opened.identity).map_err(|it| opened.remember(it))?;
+                    file.get_or_init(|| late)
+                }
+            },
             FileSource::Store(_) if length == 0 || self.range.start >= opened.identity.size_bytes => return Ok(0),
             FileSource::Store(remote) => {
                 // Asking for one byte returns all that is buffered from there on.

@@ -60,7 +60,7 @@ pub use self::fetching::Fetch;
 pub use self::globs::root_of;
 pub use self::index::{IndexRoot, Part, PartId};
 pub use self::names::Format;
-pub use self::packed::{PackedColumn, Selection, count_marks, dictionary_of, gather_bits};
+pub use self::packed::{PackedColumn, Selection, count_marks, dictionary_of, expand, gather_bits};
 pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{

@@ -25,7 +25,7 @@ pub(super) fn accumulate(input: &ComparedArgument, greatest: bool, rows: &Groupe
     let column = input.column(rows)?.into_ordered();
     let mask = rows.mask(&input.selection);
     let mut extremes = Extremes::new(rows.groups, greatest, mask.is_some() || rows.sizes.contains(&0));
-    extremes.offer(&rows.group_of_row, column.words.iter().copied(), mask.as_ref());
+    extremes.offer(rows.group_of_row(), column.words.iter().copied(), mask.as_ref());
     let (words, nulls) = extremes.finish();
     column.store(words, nulls)
 }

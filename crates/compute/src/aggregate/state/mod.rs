@@ -82,7 +82,7 @@ impl State {
 
     /// What each row adds to this count or sum, as a double. It is NaN where the argument has no such form.
     pub fn amounts(&self, rows: &GroupedRows) -> Vec<f64> {
-        let count = rows.group_of_row.len();
+        let count = rows.count();
         let doubles = |argument: usize| rows.doubles(argument).unwrap_or_else(|_| vec![f64::NAN; count]);
         let (mut amounts, selection) = match self {
             State::Count(selection) => (vec![1.0; count], selection),

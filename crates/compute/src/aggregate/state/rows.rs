@@ -1,15 +1,12 @@
 //! A chunk's rows, each with its group.
-//!
-//! Rows that a state must skip are not tested for in its loop. They are routed to one extra *discard group*, which is
-//! dropped afterwards. So NULLs and filters cost no branch, and each state needs only one loop.
 
 use std::borrow::Cow;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder};
-use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
-use firstlight_storage::simd;
+use firstlight_storage::{simd, tables};
 
 use crate::aggregate::column::nulls_of;
 use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
@@ -17,6 +14,7 @@ use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::error::failure;
 use crate::aggregate::numbers::to_double;
 use crate::aggregate::radix::counts_to_starts;
+use crate::aggregate::routes::{Routes, RowGroups};
 use crate::aggregate::scatter::count_by_group;
 use crate::error::Result;
 
@@ -29,9 +27,11 @@ pub(in crate::aggregate) struct Selection {
 
 pub(in crate::aggregate) struct GroupedRows<'a> {
     pub groups: usize,
-    pub group_of_row: Vec<u32>,
-    arguments: &'a [Vec<ArrayRef>],
-    filters: &'a [Vec<BooleanArray>],
+    of_rows: RowGroups,
+    /// The rows that have not been split off, unless that is all of them.
+    own: Option<NullBuffer>,
+    pub arguments: &'a [Vec<ArrayRef>],
+    pub filters: &'a [Vec<BooleanArray>],
     /// How many rows each group has.
     pub sizes: ScalarBuffer<i64>,
 }
@@ -44,13 +44,42 @@ impl<'a> GroupedRows<'a> {
         arguments: &'a [Vec<ArrayRef>],
         filters: &'a [Vec<BooleanArray>],
     ) -> Self {
-        GroupedRows { groups: sizes.len(), group_of_row, arguments, filters, sizes: sizes.into() }
+        GroupedRows::of(RowGroups::listed(group_of_row, sizes), arguments, filters)
     }
 
     /// The same rows, in other groups.
     pub fn regrouped(&self, group_of_row: Vec<u32>, groups: usize) -> GroupedRows<'a> {
         let sizes = count_by_group(&group_of_row, groups);
         GroupedRows::new(group_of_row, sizes, self.arguments, self.filters)
+    }
+
+    /// Like [`new`](Self::new), for groups in any form.
+    pub fn of(of_rows: RowGroups, arguments: &'a [Vec<ArrayRef>], filters: &'a [Vec<BooleanArray>]) -> Self {
+        GroupedRows {
+            groups: of_rows.sizes.len(),
+            sizes: of_rows.sizes.clone(),
+            of_rows,
+            own: None,
+            arguments,
+            filters,
+        }
+    }
+
+    /// How many rows there are, with any that were split off.
+    pub fn count(&self) -> usize {
+        self.of_rows.rows()
+    }
+
+    pub fn group_of_row(&self) -> &[u32] {
+        self.of_rows.list()
+    }
+
+    /// Leaves the rows of a `selection`, which has these `marks`, out of every state. Returns their groups.
+    pub fn split_off(&mut self, selection: &tables::Selection, marks: &BooleanBuffer) -> RowGroups {
+        let picked = self.of_rows.pick(selection);
+        self.sizes = self.sizes.iter().zip(&picked.sizes).map(|(all, picked)| all - picked).collect();
+        self.own = Some(NullBuffer::new(!marks));
+        picked
     }
 
     pub(super) fn batches(&self, argument: usize) -> &[ArrayRef] {
@@ -93,8 +122,20 @@ impl<'a> GroupedRows<'a> {
 
     /// Which rows are selected, unless all are.
     pub(super) fn mask(&self, selection: &Selection) -> Option<NullBuffer> {
+        NullBuffer::union(self.passing(selection).as_ref(), self.own.as_ref())
+    }
+
+    /// How many selected rows each group has.
+    pub(super) fn counts(&self, selection: &Selection) -> ScalarBuffer<i64> {
+        match self.passing(selection) {
+            Some(passing) => self.routes(&Selection::default()).only(passing.inner()).count(),
+            None => self.sizes.clone(),
+        }
+    }
+
+    fn passing(&self, selection: &Selection) -> Option<NullBuffer> {
         let filter = selection.filter.map(|filter| {
-            let mut passed = BooleanBufferBuilder::new(self.group_of_row.len());
+            let mut passed = BooleanBufferBuilder::new(self.count());
             for batch in &self.filters[filter] {
                 match batch.nulls() {
                     Some(nulls) => passed.append_buffer(&(batch.values() & nulls.inner())),
@@ -109,12 +150,12 @@ impl<'a> GroupedRows<'a> {
 
     /// Each row's group if it is selected, and otherwise the discard group, whose number is `self.groups`.
     pub(super) fn route(&self, selection: &Selection) -> Cow<'_, [u32]> {
-        let Some(mask) = self.mask(selection) else {
-            return Cow::Borrowed(&self.group_of_row);
-        };
-        let mut routes = self.group_of_row.clone();
-        simd::fill_where(&mut routes, mask.inner(), false, self.groups as u32);
-        Cow::Owned(routes)
+        self.routes(selection).list()
+    }
+
+    /// The selected rows, with their groups.
+    pub(super) fn routes(&self, selection: &Selection) -> Routes<'_> {
+        self.of_rows.routes(self.mask(selection).map(NullBuffer::into_inner))
     }
 
     /// Calls `visit` for each group in turn, with the values of its selected rows.
@@ -150,5 +191,8 @@ fn doubles(array: &ArrayRef) -> Result<ScalarBuffer<f64>> {
         return Ok(cast(&array, &DataType::Float64)?.as_primitive::<Float64Type>().values().clone());
     };
     let unit = libm::pow(10.0, decimals.scale().into());
+    if decimals.values().iter().fold(true, |fit, &digits| fit & (digits == i128::from(digits as i64))) {
+        return Ok(simd::mapped(decimals.values(), move |digits| digits as i64 as f64 / unit).into());
+    }
     Ok(decimals.values().iter().map(|&digits| to_double(digits) / unit).collect())
 }

@@ -6,8 +6,10 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray, Decimal128Array};
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
+use firstlight_storage::simd;
+use firstlight_storage::tables::gather_bits;
 
 use super::{GroupedRows, Selection, short_sums, terms};
 use crate::aggregate::alignment::Alignment;
@@ -16,7 +18,7 @@ use crate::aggregate::dictionary::DictionaryEncoded;
 use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::exact::{Adder, ExactNumber};
 use crate::aggregate::numbers;
-use crate::aggregate::scatter::sum_by_group;
+use crate::aggregate::routes::Routes;
 use crate::error::Result;
 
 /// 10¹⁹ × 2⁶³ is less than 2¹²⁷.
@@ -111,7 +113,7 @@ impl Sum {
     }
 
     pub fn accumulate(&self, rows: &GroupedRows) -> Result<ArrayRef> {
-        let routes = rows.route(&self.selection);
+        let routes = rows.routes(&self.selection);
         let floats = |argument| rows.whole(argument, &DataType::Float64).map(|floats| values_of(&floats));
         let own_floats = || -> Result<_> {
             Ok(match DictionaryEncoded::of(rows.batches(self.argument)) {
@@ -127,51 +129,31 @@ impl Sum {
             Addend::Wide(data_type) => {
                 let decimals = rows.whole(self.argument, data_type)?;
                 match decimals.as_primitive_opt::<Decimal128Type>() {
-                    Some(decimals) => terms::add_i128(decimals.values(), &routes, rows.groups),
-                    None => terms::add_i256(decimals.as_primitive::<Decimal256Type>().values(), &routes, rows.groups),
+                    Some(decimals) => terms::add_i128(decimals.values(), &routes),
+                    None => terms::add_i256(decimals.as_primitive::<Decimal256Type>().values(), &routes),
                 }
             }
             Addend::Float => {
                 let (x, codes) = own_floats()?;
-                terms::add_floats(&x, codes.as_deref(), &routes, rows.groups)
+                terms::add_floats(&x, codes.as_deref(), &routes)
             }
             Addend::Product(other) if *other == self.argument => {
                 let (x, codes) = own_floats()?;
-                terms::add_products(&x, &x, codes.as_deref(), &routes, rows.groups)
+                terms::add_products(&x, &x, codes.as_deref(), &routes)
             }
-            Addend::Product(other) => {
-                terms::add_products(&floats(self.argument)?, &floats(*other)?, None, &routes, rows.groups)
-            }
+            Addend::Product(other) => terms::add_products(&floats(self.argument)?, &floats(*other)?, None, &routes),
         }
     }
 
-    fn add_narrow<T>(&self, data_type: &DataType, mut routes: &[u32], rows: &GroupedRows) -> Result<ArrayRef>
+    fn add_narrow<T>(&self, data_type: &DataType, routes: &Routes, rows: &GroupedRows) -> Result<ArrayRef>
     where
         T: ArrowPrimitiveType<Native: Into<i128>>,
     {
-        let mut sums = Vec::new();
-        // Each batch has sums of its own, so where those outnumber its rows the batches are joined.
-        let batches = match rows.batches(self.argument) {
-            batches if batches.len() > 1 && batches.len() * rows.groups > routes.len() => {
-                &[rows.whole(self.argument, data_type)?]
-            }
-            batches => batches,
+        let (values, codes) = match DictionaryEncoded::of(rows.batches(self.argument)) {
+            Some(DictionaryEncoded { entries, codes }) => (cast(&entries, data_type)?, Some(codes)),
+            None => (rows.whole(self.argument, data_type)?, None),
         };
-        for batch in batches {
-            let (values, codes) = match DictionaryEncoded::of(std::slice::from_ref(batch)) {
-                Some(DictionaryEncoded { entries, codes }) => (cast(&entries, data_type)?, Some(codes)),
-                None => (cast(batch, data_type)?, None),
-            };
-            let of_batch = add_integers(values.as_primitive::<T>().values(), codes.as_deref(), routes, rows.groups + 1);
-            if sums.is_empty() {
-                sums = of_batch;
-            } else {
-                sums.iter_mut().zip(&of_batch[..rows.groups]).for_each(|(sum, part)| *sum += part);
-            }
-            routes = &routes[batch.len()..];
-        }
-        sums.resize(rows.groups, 0);
-        Ok(narrow_column(sums))
+        Ok(narrow_column(add_integers(values.as_primitive::<T>().values(), codes.as_deref(), routes)))
     }
 
     pub(super) fn merge(&self, columns: &[&ArrayRef], alignment: &Alignment) -> Result<ArrayRef> {
@@ -204,15 +186,21 @@ impl Sum {
 }
 
 /// Each group's sum. With `codes`, `values` is a dictionary; without, it has a value for each row.
-fn add_integers<V: Copy + Into<i128>>(values: &[V], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Vec<i128> {
+fn add_integers<V: Copy + Into<i128>>(values: &[V], codes: Option<&[u16]>, routes: &Routes) -> Vec<i128> {
     // Only the discard group's sum can wrap, since any value may lie under a NULL.
-    let Some(codes) = codes else { return sum_by_group(routes, values, groups, V::into, i128::wrapping_add) };
-    let small = Vec::from_iter(values.iter().map(|&value| value.into() as i32));
-    if values.iter().zip(&small).any(|(&value, &small)| value.into() != i128::from(small)) {
-        return sum_by_group(routes, codes, groups, |code| values[usize::from(code)].into(), i128::wrapping_add);
+    let Some(codes) = codes else { return routes.sum(values, V::into, i128::wrapping_add) };
+    let mut nonzero = values.iter().map(|&value| value.into()).enumerate().filter(|&(_, value)| value != 0);
+    // The sum behind a rate is a count.
+    if let (Some((only, value)), None) = (nonzero.next(), nonzero.next()) {
+        let mask = gather_bits(&BooleanBuffer::collect_bool(values.len(), |entry| entry == only), codes);
+        return routes.only(&mask).count().iter().map(|&count| value.wrapping_mul(count.into())).collect();
+    }
+    if !values.iter().fold(true, |fit, &value| fit & (value.into() == i128::from(value.into() as i32))) {
+        return routes.sum(codes, move |code| values[usize::from(code)].into(), i128::wrapping_add);
     }
     // A chunk has under 2³¹ rows, so these cannot overflow 64 bits.
-    let sums = sum_by_group(routes, codes, groups, |code| i64::from(small[usize::from(code)]), |a, b| a + b);
+    let small = &simd::mapped(values, |value| value.into() as i32)[..];
+    let sums = routes.sum(codes, move |code| i64::from(small[usize::from(code)]), |a, b| a + b);
     sums.into_iter().map(i128::from).collect()
 }
 

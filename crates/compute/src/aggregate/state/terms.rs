@@ -7,11 +7,13 @@ use std::ops::RangeInclusive;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::i256;
+use firstlight_storage::simd;
 
-use super::limbs;
+use super::limbs::Limbs;
 use crate::aggregate::arrays::binary_of;
 use crate::aggregate::dictionary::look_up;
 use crate::aggregate::exact::{self, DIGIT_BITS, UNIT_PLACE, special};
+use crate::aggregate::routes::Routes;
 use crate::error::Result;
 
 /// Values of wildly different sizes, in very many groups, take several passes rather than more memory than this.
@@ -24,14 +26,13 @@ pub(super) const EXPONENT_BIAS: usize = 1075;
 pub(super) const UNIT_BIT: usize = UNIT_PLACE * DIGIT_BITS;
 
 /// Each group's exact sum of floats. With `codes`, `values` is a dictionary; without, it has a value for each row.
-pub(super) fn add_floats(values: &[f64], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Result<ArrayRef> {
+pub(super) fn add_floats(values: &[f64], codes: Option<&[u16]>, routes: &Routes) -> Result<ArrayRef> {
     let bit = |exponent| exponent + UNIT_BIT - EXPONENT_BIAS;
     let range = ExponentRange::of(values);
-    if let Some(sums) =
-        range.finite.then(|| limbs::add(values, codes, range.least..=range.greatest, routes, groups)).flatten()
-    {
-        return sums;
+    if let Some(limbs) = Limbs::new(range.least..=range.greatest, routes.rows()).filter(|_| range.finite) {
+        return limbs.add(values.as_chunks::<1>().0, codes, routes);
     }
+    let (groups, routes) = (routes.groups(), &*routes.list());
     let specials = specials(range.finite, values.iter().map(|&value| special::of(value)), codes, routes, groups);
     let terms = values.iter().map(|&value| {
         let (significand, exponent) = split(value);
@@ -47,16 +48,18 @@ pub(super) fn add_floats(values: &[f64], codes: Option<&[u16]>, routes: &[u32], 
     )
 }
 
-pub(super) fn add_products(
-    x: &[f64],
-    y: &[f64],
-    codes: Option<&[u16]>,
-    routes: &[u32],
-    groups: usize,
-) -> Result<ArrayRef> {
+pub(super) fn add_products(x: &[f64], y: &[f64], codes: Option<&[u16]>, routes: &Routes) -> Result<ArrayRef> {
     let bit = |x_exponent: usize, y_exponent: usize| x_exponent + y_exponent + UNIT_BIT - 2 * EXPONENT_BIAS;
     let x_range = ExponentRange::of(x);
     let y_range = if std::ptr::eq(x, y) { x_range } else { ExponentRange::of(y) };
+    // A product is exactly its rounded value plus the error of that, unless its last bit is too small for a double.
+    let least = (x_range.least + y_range.least).saturating_sub(EXPONENT_BIAS);
+    let greatest = (x_range.greatest + y_range.greatest + f64::MANTISSA_DIGITS as usize).saturating_sub(EXPONENT_BIAS);
+    let is_exact = x_range.finite && y_range.finite && least > 0;
+    if let Some(limbs) = Limbs::new(least..=greatest, routes.rows()).filter(|_| is_exact) {
+        return limbs.add(&simd::zipped(x, y, |x, y| [x * y, x.mul_add(y, -(x * y))]), codes, routes);
+    }
+    let (groups, routes) = (routes.groups(), &*routes.list());
     let flags =
         x.iter().zip(y).map(|(x, y)| if x.is_finite() && y.is_finite() { special::NONE } else { special::of(x * y) });
     let specials = specials(x_range.finite && y_range.finite, flags, codes, routes, groups);
@@ -69,18 +72,18 @@ pub(super) fn add_products(
     add_dictionary_encoded(terms, codes, places, &specials, routes)
 }
 
-pub(super) fn add_i128(values: &[i128], routes: &[u32], groups: usize) -> Result<ArrayRef> {
+pub(super) fn add_i128(values: &[i128], routes: &Routes) -> Result<ArrayRef> {
     let terms = values.iter().map(|&value| (UNIT_PLACE, halves(value)));
-    add(terms, UNIT_PLACE..=UNIT_PLACE, &vec![special::NONE; groups], routes)
+    add(terms, UNIT_PLACE..=UNIT_PLACE, &vec![special::NONE; routes.groups()], &routes.list())
 }
 
-pub(super) fn add_i256(values: &[i256], routes: &[u32], groups: usize) -> Result<ArrayRef> {
+pub(super) fn add_i256(values: &[i256], routes: &Routes) -> Result<ArrayRef> {
     let terms = values.iter().map(|value| {
         let (low, high) = value.to_parts();
         let [third, fourth] = halves(high);
         (UNIT_PLACE, [(low as u64).into(), (low >> 64) as i128, third, fourth])
     });
-    add(terms, UNIT_PLACE..=UNIT_PLACE, &vec![special::NONE; groups], routes)
+    add(terms, UNIT_PLACE..=UNIT_PLACE, &vec![special::NONE; routes.groups()], &routes.list())
 }
 
 /// Splitting a value into terms costs more than adding them, so with codes it is done once for each entry.
@@ -147,7 +150,7 @@ fn specials(
     specials
 }
 
-/// The exponents of the least and the greatest magnitudes in a column, zeros and NaNs aside.
+/// The exponents of the least and the greatest magnitudes in a column, of those that are finite and not zero.
 #[derive(Clone, Copy)]
 struct ExponentRange {
     least: usize,
@@ -157,26 +160,23 @@ struct ExponentRange {
 
 impl ExponentRange {
     fn of(values: &[f64]) -> ExponentRange {
-        // The compiler turns independent lanes, and comparisons of just this form, into vector instructions.
-        const LANES: usize = 8;
-        let mut least = [f64::MAX; LANES];
-        let mut greatest = [0.0; LANES];
-        let mut zeros = [0.0; LANES];
-        let (whole, rest) = values.as_chunks::<LANES>();
-        let last = std::array::from_fn(|lane| rest.get(lane).copied().unwrap_or(0.0));
-        for values in [whole, &[last]].into_iter().flatten() {
-            for (lane, value) in values.iter().enumerate() {
-                let magnitude = value.abs();
-                let nonzero = if magnitude == 0.0 { f64::MAX } else { magnitude };
-                least[lane] = if nonzero < least[lane] { nonzero } else { least[lane] };
-                greatest[lane] = if magnitude > greatest[lane] { magnitude } else { greatest[lane] };
-                // This is NaN for an infinity or a NaN.
-                zeros[lane] += magnitude * 0.0;
-            }
-        }
-        let greatest = greatest.into_iter().fold(0.0, f64::max);
-        let least = least.into_iter().fold(greatest, f64::min);
-        ExponentRange { least: split(least).1, greatest: split(greatest).1, finite: zeros == [0.0; LANES] }
+        // Magnitudes are ordered as their bits are. Subtracting one makes a zero the greatest, and so leaves it out.
+        let (below_least, greatest, greatest_finite) = simd::vectorised(
+            #[inline(always)]
+            move || {
+                let (mut below_least, mut greatest, mut greatest_finite) = (u64::MAX, 0, 0);
+                for value in values {
+                    let bits = value.abs().to_bits();
+                    below_least = below_least.min(bits.wrapping_sub(1));
+                    greatest = greatest.max(bits);
+                    greatest_finite = greatest_finite.max(if bits < f64::INFINITY.to_bits() { bits } else { 0 });
+                }
+                (below_least, greatest, greatest_finite)
+            },
+        );
+        let exponent = |bits: u64| split(f64::from_bits(bits)).1;
+        let least = exponent(below_least.saturating_add(1).min(greatest_finite));
+        ExponentRange { least, greatest: exponent(greatest_finite), finite: greatest == greatest_finite }
     }
 }
 

@@ -1,10 +1,14 @@
 //! Kernels over dictionary codes, where Arrow's own take a branch for each row.
 
-use arrow::array::{Array, ArrayRef, DictionaryArray, UInt16Array};
-use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::{ArrowNativeType, UInt16Type};
+use std::ops::Range;
+
+use arrow::array::{AnyDictionaryArray, Array, ArrayRef, AsArray, DictionaryArray, UInt16Array, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer};
+use arrow::compute::{sort_to_indices, take};
+use arrow::datatypes::{ArrowNativeType, ArrowNativeTypeOp, DataType, UInt16Type};
 use arrow::error::ArrowError;
 
+use super::tiles::Tiles;
 use crate::simd;
 
 /// [`DictionaryArray::try_new`], with a check of the codes that the compiler vectorises.
@@ -17,17 +21,92 @@ pub fn dictionary_of(codes: UInt16Array, entries: ArrayRef) -> Result<Dictionary
     Ok(unsafe { DictionaryArray::new_unchecked(codes, entries) })
 }
 
-/// Looks up each code's bit in `bits`, with shortcuts for when none, all or just one of them is set.
-pub fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> BooleanBuffer {
-    let mut chosen = bits.set_indices();
-    match (chosen.next().and_then(Code::from_usize), chosen.next()) {
-        (None, _) => BooleanBuffer::new_unset(codes.len()),
-        _ if bits.count_set_bits() == bits.len() => BooleanBuffer::new_set(codes.len()),
-        (Some(only), None) => test_each(codes, move |code| code == only),
-        _ => {
-            let table = Vec::from_iter(bits);
-            test_each(codes, |code| table.get(code.as_usize()).copied().unwrap_or(false))
+/// A dictionary's values for its rows, as Arrow's `take` gives them.
+pub fn expand(dictionary: &dyn AnyDictionaryArray) -> Result<ArrayRef, ArrowError> {
+    let (entries, data) = (dictionary.values(), dictionary.values().to_data());
+    let is_plain = entries.null_count() == 0 && !matches!(entries.data_type(), DataType::Interval(_));
+    let codes = dictionary.keys().as_primitive_opt::<UInt16Type>().filter(|_| is_plain);
+    let values = match (codes, entries.data_type().primitive_width()) {
+        (Some(codes), Some(4)) => expand_as(&data.buffer::<u32>(0)[..entries.len()], codes.values()),
+        (Some(codes), Some(8)) => expand_as(&data.buffer::<u64>(0)[..entries.len()], codes.values()),
+        (Some(codes), Some(16)) => simd::gathered(&data.buffer::<i128>(0)[..entries.len()], codes.values()).into(),
+        _ => return take(entries, dictionary.keys(), None),
+    };
+    let rows = data.into_builder().offset(0).len(dictionary.len()).nulls(dictionary.keys().nulls().cloned());
+    rows.buffers(vec![values]).build().map(make_array)
+}
+
+/// Evenly spaced entries, such as a cached column's days, are computed rather than looked up.
+fn expand_as<T: ArrowNativeTypeOp + From<u16>>(entries: &[T], codes: &[u16]) -> Buffer {
+    if let [first, second, ..] = *entries {
+        let step = second.sub_wrapping(first);
+        if entries.windows(2).all(|pair| pair[1].sub_wrapping(pair[0]) == step) {
+            return simd::mapped(codes, move |code| first.add_wrapping(step.mul_wrapping(code.into()))).into();
         }
+    }
+    simd::gathered(entries, codes).into()
+}
+
+/// The same column with its entries in order, so that those which pass a comparison are a range of codes.
+pub(super) fn with_sorted_entries(codes: &[u16], entries: &ArrayRef) -> Result<(Vec<u16>, ArrayRef), ArrowError> {
+    let (order, mut ranks) = (sort_to_indices(entries, None, None)?, vec![0; entries.len()]);
+    order.values().iter().enumerate().for_each(|(rank, &entry)| ranks[entry as usize] = rank as u16);
+    Ok((simd::gathered(&ranks, codes), take(entries, &order, None)?))
+}
+
+/// A column's codes, packed or not.
+pub(super) trait Codes {
+    /// Marks the rows whose code `passes`.
+    fn passing(&self, passes: impl Fn(u32) -> bool + Copy) -> BooleanBuffer;
+
+    /// Marks the rows whose code is in `range`.
+    fn in_range(&self, range: Range<usize>) -> BooleanBuffer;
+
+    /// Marks the rows whose code's bit is set in `chosen`. Comparing and shifting are vectorised, and looking up is not.
+    fn chosen_by(&self, chosen: &BooleanBuffer) -> BooleanBuffer {
+        let as_range = |bits: &BooleanBuffer| {
+            let mut runs = bits.set_slices();
+            let (start, end) = runs.next().unwrap_or_default();
+            runs.next().is_none().then(|| self.in_range(start..end))
+        };
+        as_range(chosen).or_else(|| as_range(&!chosen).map(|others| !&others)).unwrap_or_else(|| {
+            if chosen.len() <= u32::BITS as usize {
+                let bits = simd::words_of(chosen)[0] as u32;
+                return self.passing(move |code| bits.wrapping_shr(code) & 1 == 1);
+            }
+            let table = &Vec::from_iter(chosen)[..];
+            self.passing(move |code| table.get(code as usize).copied().unwrap_or(false))
+        })
+    }
+}
+
+impl<Code: ArrowNativeType> Codes for [Code] {
+    fn passing(&self, passes: impl Fn(u32) -> bool + Copy) -> BooleanBuffer {
+        test_each(self, move |code| passes(code.as_usize() as u32))
+    }
+
+    fn in_range(&self, range: Range<usize>) -> BooleanBuffer {
+        let (start, count) = (range.start as u32, range.len() as u32);
+        self.passing(move |code| code.wrapping_sub(start) < count)
+    }
+}
+
+impl Codes for Tiles<u16> {
+    fn passing(&self, passes: impl Fn(u32) -> bool + Copy) -> BooleanBuffer {
+        self.test(|min, max| (min == max).then(|| passes(min.into())), move |code| passes(code.into()))
+    }
+
+    fn in_range(&self, range: Range<usize>) -> BooleanBuffer {
+        self.within(range.start as i128..=range.end as i128 - 1)
+    }
+}
+
+/// Looks up each code's bit in `bits`.
+pub fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> BooleanBuffer {
+    match bits.count_set_bits() {
+        0 => BooleanBuffer::new_unset(codes.len()),
+        count if count == bits.len() => BooleanBuffer::new_set(codes.len()),
+        _ => codes.chosen_by(bits),
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! It is about as small as compressed Parquet, but a filter can test it as it is, and only the rows that pass are unpacked.
 //!
-//! Invariant: unpacking gives an array that equals the one that was packed, with the same dictionary if it had one.
+//! Invariant: unpacking gives an array that equals the one that was packed, with the same entries if it had a
+//! dictionary. Entries that are numbers come back sorted.
 
 mod codes;
 mod file;
@@ -15,12 +16,13 @@ mod tiles;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt16Array, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, Decimal128Array, UInt16Array, make_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, UInt16Type};
 use arrow::error::ArrowError;
 
-pub use self::codes::{count_marks, dictionary_of, gather_bits};
+use self::codes::{Codes, with_sorted_entries};
+pub use self::codes::{count_marks, dictionary_of, expand, gather_bits};
 use self::numbers::{Numbers, without_nulls};
 pub use self::selection::Selection;
 use self::tiles::Tiles;
@@ -54,8 +56,10 @@ impl PackedColumn {
     pub(super) fn pack(array: &ArrayRef) -> PackedColumn {
         let (rows, nulls) = (array.len(), array.nulls().filter(|nulls| nulls.null_count() > 0).cloned());
         if let Some(dictionary) = array.as_dictionary_opt::<UInt16Type>() {
-            let codes = Tiles::pack(&without_nulls(dictionary.keys().values(), nulls.as_ref()));
-            let entries = Box::new(PackedColumn::pack(dictionary.values()));
+            let (codes, entries) = (without_nulls(dictionary.keys().values(), nulls.as_ref()), dictionary.values());
+            let sorted = entries.data_type().is_primitive().then(|| with_sorted_entries(&codes, entries).ok());
+            let (codes, entries) = sorted.flatten().unwrap_or((codes, entries.clone()));
+            let (codes, entries) = (Tiles::pack(&codes), Box::new(PackedColumn::pack(&entries)));
             let data_type = entries.data_type.clone();
             return PackedColumn { data_type, rows, nulls, values: Values::Dictionary { codes, entries } };
         }
@@ -106,6 +110,16 @@ impl PackedColumn {
         }
     }
 
+    /// Like [`PackedColumn::unpack`], but decimals of a narrow range become a dictionary, at an eighth of the bytes. It
+    /// has every value in that range, whether or not a row does.
+    pub fn unpack_compactly(&self, selection: Option<&Selection>) -> Result<ArrayRef, ArrowError> {
+        let Values::Numbers(numbers) = &self.values else { return self.unpack(selection) };
+        let Some((codes, entries)) = numbers.unpack_coded(selection) else { return self.unpack(selection) };
+        let nulls = selection.map_or_else(|| self.nulls.clone(), |it| it.filter_nulls(self.nulls.as_ref()));
+        let entries = Decimal128Array::from(entries).with_data_type(self.data_type.clone());
+        Ok(Arc::new(dictionary_of(UInt16Array::new(codes.into(), nulls), Arc::new(entries))?))
+    }
+
     /// The entries of the column's dictionary, if it has one. None of them is NULL.
     pub fn entries(&self) -> Option<&PackedColumn> {
         if let Values::Dictionary { entries, .. } = &self.values { Some(entries) } else { None }
@@ -114,19 +128,7 @@ impl PackedColumn {
     /// Marks the rows whose entry is `chosen`, and the NULLs if `with_nulls`. `None` if the column has no dictionary.
     pub fn rows_with_entries(&self, chosen: &BooleanBuffer, with_nulls: bool) -> Option<BooleanBuffer> {
         let Values::Dictionary { codes, .. } = &self.values else { return None };
-        // Comparing codes is vectorised, and looking them up is not.
-        let as_range = |bits: &BooleanBuffer| {
-            let mut runs = bits.set_slices();
-            let (start, end) = runs.next().unwrap_or_default();
-            runs.next().is_none().then(|| codes.within(start as i128..=end as i128 - 1))
-        };
-        let marked = as_range(chosen).or_else(|| as_range(&!chosen).map(|others| !&others)).unwrap_or_else(|| {
-            let mut table = [false; 1 << 16];
-            chosen.set_indices().for_each(|code| table[code] = true);
-            let passes = |code: u16| table[usize::from(code)];
-            codes.test(|min, max| (min == max).then(|| passes(min)), passes)
-        });
-        Some(self.with_nulls_as(marked, with_nulls))
+        Some(self.with_nulls_as(codes.chosen_by(chosen), with_nulls))
     }
 
     /// Marks the rows whose value is in `range`. `None` unless the column is stored as signed integers, as times and

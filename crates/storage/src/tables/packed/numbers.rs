@@ -16,6 +16,9 @@ use super::tiles::Tiles;
 /// The scales at which floats that people wrote as decimals are whole.
 const FLOAT_SCALES: [f64; 6] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e6];
 
+/// With fewer rows for each entry, a dictionary would cost as much to make as it saves.
+const ROWS_PER_OFFSET_MIN: usize = 4;
+
 pub(super) struct Numbers {
     pub frame: Frame,
     pub offsets: Offsets,
@@ -78,6 +81,16 @@ impl Numbers {
         }
     }
 
+    /// The selected rows' offsets, and the value of each offset, if these are decimals with far fewer offsets than rows.
+    pub fn unpack_coded(&self, selection: Option<&Selection>) -> Option<(Vec<u16>, Vec<i128>)> {
+        let (Native::Bits128, Offsets::Narrow(tiles)) = (self.frame.native, &self.offsets) else { return None };
+        let greatest = u16::try_from(*tiles.maxima.iter().max()?).ok()?;
+        let value = |offset: u32| i128::from(self.frame.base + i64::from(self.frame.step) * i64::from(offset));
+        (ROWS_PER_OFFSET_MIN * usize::from(greatest) < selection.map_or(tiles.rows, Selection::count)).then(|| {
+            (tiles.unpack(selection, |offset| offset as u16), (0..u32::from(greatest) + 1).map(value).collect())
+        })
+    }
+
     /// Marks the rows whose integer is in `range`.
     pub fn within(&self, range: RangeInclusive<i64>) -> BooleanBuffer {
         let (base, step) = (i128::from(self.frame.base), i128::from(self.frame.step));
@@ -95,6 +108,7 @@ impl Numbers {
         match &self.offsets {
             Offsets::Narrow(tiles) if step == 1 => tiles.unpack(selection, move |offset| above_base(offset.into())),
             Offsets::Narrow(tiles) => tiles.unpack(selection, move |offset| above_base(step * u64::from(offset))),
+            Offsets::Wide(tiles) if step == 1 => tiles.unpack(selection, above_base),
             Offsets::Wide(tiles) => tiles.unpack(selection, move |offset| above_base(step * offset)),
         }
     }

@@ -30,6 +30,9 @@ static SET_BITS: ([[u16; 8]; 256], [u8; 256]) = {
     (positions, counts)
 };
 
+/// Values that lie this far apart are picked one by one, so that those between are not read.
+const SPARSE_BYTES: usize = 64;
+
 /// Some of a batch's rows. It is built once, and serves every column.
 pub struct Selection {
     mask: BooleanBuffer,
@@ -39,6 +42,8 @@ pub struct Selection {
     tile_starts: Vec<usize>,
     /// Each selected row's position in its tile.
     places: OnceCell<Vec<u16>>,
+    /// The selected rows, for when they are few.
+    rows: OnceCell<Vec<u32>>,
     /// The same rows, for the columns that are left to Arrow.
     predicate: OnceCell<FilterPredicate>,
 }
@@ -47,19 +52,23 @@ impl Selection {
     /// The rows that `mask` marks.
     pub fn new(mask: &BooleanBuffer) -> Selection {
         let tiles = mask.len().div_ceil(TILE_ROWS);
-        let mut words = vec![0; tiles * TILE_WORDS];
-        words.iter_mut().zip(mask.bit_chunks().iter_padded()).for_each(|(word, bits)| *word = bits);
+        let mut words = simd::words_of(mask);
+        words.resize(tiles * TILE_WORDS, 0);
         let mut tile_starts = vec![0; tiles + 1];
         simd::vectorised(
             #[inline(always)]
             || {
-                for (number, word) in words.iter().enumerate() {
-                    tile_starts[number / TILE_WORDS + 1] += word.count_ones() as usize;
+                let mut count = 0;
+                for (end, tile) in tile_starts[1..].iter_mut().zip(words.as_chunks::<TILE_WORDS>().0) {
+                    for word in tile {
+                        count += word.count_ones() as usize;
+                    }
+                    *end = count;
                 }
             },
         );
-        (0..tiles).for_each(|tile| tile_starts[tile + 1] += tile_starts[tile]);
-        Selection { mask: mask.clone(), words, tile_starts, places: OnceCell::new(), predicate: OnceCell::new() }
+        let (places, rows, predicate) = Default::default();
+        Selection { mask: mask.clone(), words, tile_starts, places, rows, predicate }
     }
 
     /// How many rows are selected.
@@ -99,7 +108,7 @@ impl Selection {
 
     /// The selected rows' bits.
     pub fn filter_bits(&self, bits: &BooleanBuffer) -> BooleanBuffer {
-        match simd::compress_bits(bits.bit_chunks().iter_padded(), &self.words, self.count()) {
+        match simd::compress_bits(simd::words_of(bits).into_iter(), &self.words, self.count()) {
             Some(words) => BooleanBuffer::new(words.into(), 0, self.count()),
             None => {
                 let filtered = self.predicate().filter(&BooleanArray::from(bits.clone()));
@@ -136,6 +145,10 @@ impl Selection {
 
     /// The selected rows' values.
     pub fn filter_values<T: ArrowNativeType>(&self, values: &[T]) -> Vec<T> {
+        if size_of_val(values) >= SPARSE_BYTES * self.count() {
+            let rows = self.rows.get_or_init(|| self.mask.set_indices_u32().collect());
+            return rows.iter().map(|&row| values[row as usize]).collect();
+        }
         let (mut filtered, mut copy) = (Vec::with_capacity(self.count()), [T::default(); TILE_ROWS]);
         for (tile, values) in values.chunks(TILE_ROWS).enumerate().filter(|&(tile, _)| self.count_in(tile) > 0) {
             if self.count_in(tile) == values.len() {

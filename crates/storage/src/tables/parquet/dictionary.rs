@@ -11,7 +11,6 @@ use arrow::array::{
     ArrayData, ArrayRef, AsArray, BinaryBuilder, Decimal128Array, StringArray, UInt16Array, make_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use arrow::compute::take;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{Page, PageReader};
@@ -22,7 +21,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::rle::{self, corrupt};
 use crate::tables::files::OpenFile;
-use crate::tables::packed::dictionary_of;
+use crate::tables::packed::{dictionary_of, expand};
 
 /// Numbers that repeat less often than this are expanded. Every query would work through all their entries, however few
 /// rows it selects.
@@ -77,7 +76,7 @@ pub(super) fn read(
     let dictionary = dictionary_of(codes, entries)?;
     let entries = dictionary.values();
     if data_type.is_primitive() && entries.len() > KEPT_ENTRIES_MIN.max(rows.len() / ROWS_PER_ENTRY_MIN) {
-        return Ok(Some(take(entries, dictionary.keys(), None)?));
+        return Ok(Some(expand(&dictionary)?));
     }
     Ok(Some(Arc::new(dictionary)))
 }

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::key::{fingerprints, unhashable};
 use super::sizing::{default_one_in, one_in_for_an_id};
+use crate::simd;
 use crate::tables::{Format, Table};
 
 /// The lowest level has from one to two times this many rows, unless the whole sample is smaller.
@@ -137,9 +138,13 @@ impl Ranks {
     pub fn next_unsampled(&mut self, rows: usize) -> BooleanArray {
         let (limit, first) = (self.limits[self.limits.len() - 1], self.advance(rows));
         if self.by_key.is_empty() {
-            // With no branch in it, this loop over every row of the table is quicker.
-            let file_key = self.file_key;
-            return BooleanBuffer::collect_bool(rows, |place| mix(file_key, first + place as u64) >= limit).into();
+            // With no branch in it, this loop over every row of the table is vectorised.
+            let (file_key, mut words) = (self.file_key, vec![0; rows.div_ceil(64)]);
+            let places: [u64; 512] = std::array::from_fn(|place| place as u64);
+            for (words, first) in words.chunks_mut(places.len() / 64).zip((first..).step_by(places.len())) {
+                simd::test_each(words, places.as_chunks().0, move |place| mix(file_key, first + place) >= limit);
+            }
+            return BooleanBuffer::new(words.into(), 0, rows).into();
         }
         BooleanBuffer::collect_bool(rows, |place| self.rank_at(first + place as u64) >= limit).into()
     }
