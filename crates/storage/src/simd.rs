@@ -111,9 +111,14 @@ pub fn test_each<T: Copy>(bits: &mut [u64], values: &[[T; 64]], passes: impl Fn(
     );
 }
 
-/// Calls `update` on each of `values`, with its bit of `mask`. Unlike a walk over the set bits, it never branches.
-pub fn update_by_mask<T>(values: &mut [T], mask: &BooleanBuffer, update: impl Fn(&mut T, bool)) {
-    update_by_words(&mut values[..mask.len()], &words_of(mask), update);
+/// Marks the `values` that pass.
+pub fn marked<T: Copy + Default>(values: &[T], passes: impl Fn(T) -> bool + Copy) -> BooleanBuffer {
+    let (whole, rest) = values.as_chunks::<64>();
+    let last = std::array::from_fn(|row| rest.get(row).copied().unwrap_or_default());
+    let mut words = vec![0; whole.len() + 1];
+    test_each(&mut words, whole, passes);
+    test_each(&mut words[whole.len()..], &[last], passes);
+    BooleanBuffer::new(words.into(), 0, values.len())
 }
 
 /// The bits of `mask`, padded with zeros to whole words.
@@ -127,27 +132,27 @@ pub fn words_of(mask: &BooleanBuffer) -> Vec<u64> {
     words
 }
 
-/// Like [`update_by_mask`], with the mask's [words](words_of).
-pub fn update_by_words<T>(values: &mut [T], words: &[u64], update: impl Fn(&mut T, bool)) {
-    let (whole, rest) = values.as_chunks_mut::<16>();
-    let first_of_rest = whole.len() * 16;
-    rest.iter_mut().zip(first_of_rest..).for_each(|(value, row)| update(value, words[row / 64] >> (row % 64) & 1 == 1));
-    vectorised(
-        #[inline(always)]
-        move || {
-            for (quarter, values) in whole.iter_mut().enumerate() {
-                let bits = (words[quarter / 4] >> (quarter % 4 * 16)) as u16;
-                for (row, value) in values.iter_mut().enumerate() {
-                    update(value, bits & 1 << row != 0);
-                }
-            }
-        },
-    );
+/// Sets to `filling` those of `values` whose bit of `mask` is `bit`. Unlike a walk over the set bits, it never branches.
+pub fn fill_where<T: ArrowNativeType>(values: &mut [T], mask: &BooleanBuffer, bit: bool, filling: T) {
+    fill_by_words(&mut values[..mask.len()], &words_of(mask), bit, filling);
 }
 
-/// Sets to `filling` those of `values` whose bit of `mask` is `bit`.
-pub fn fill_where<T: Copy>(values: &mut [T], mask: &BooleanBuffer, bit: bool, filling: T) {
-    update_by_mask(values, mask, move |value, is_set| *value = select_unpredictable(is_set == bit, filling, *value));
+/// Like [`fill_where`], with the mask's [words](words_of).
+pub fn fill_by_words<T: ArrowNativeType>(values: &mut [T], words: &[u64], bit: bool, filling: T) {
+    let (flip, (whole, rest)) = (if bit { 0 } else { u64::MAX }, values.as_chunks_mut::<64>());
+    for (row, value) in rest.iter_mut().enumerate() {
+        *value = select_unpredictable((words[whole.len()] ^ flip) >> row & 1 == 1, filling, *value);
+    }
+    #[cfg(target_arch = "x86_64")]
+    if x86::extensions() != x86::Extensions::None && matches!(size_of::<T>(), 2 | 4) {
+        // SAFETY: the processor has the features, and the size is one of those that the function takes.
+        return unsafe { x86::fill(whole, words, flip, filling) };
+    }
+    for (values, word) in whole.iter_mut().zip(words) {
+        for (row, value) in values.iter_mut().enumerate() {
+            *value = select_unpredictable((word ^ flip) >> row & 1 == 1, filling, *value);
+        }
+    }
 }
 
 /// The top bit of each byte.
@@ -267,6 +272,30 @@ mod x86 {
             }
         }
         kept
+    }
+
+    /// # Safety
+    ///
+    /// A `T` must be 2 or 4 bytes of plain data.
+    #[target_feature(enable = "avx2")]
+    pub unsafe fn fill<T: Copy>(values: &mut [[T; 64]], words: &[u64], flip: u64, filling: T) {
+        let (lanes, fillings) = (size_of::<__m256i>() / size_of::<T>(), [filling; 16]);
+        // Both halves of a 4-byte value test the same bit.
+        let bits: [u16; 16] = std::array::from_fn(|half| 1 << (2 * half / size_of::<T>()));
+        // SAFETY: each array has at least the 32 bytes that are read.
+        let [fillings, bits] =
+            [fillings.as_ptr().cast(), bits.as_ptr().cast()].map(|it| unsafe { _mm256_loadu_si256(it) });
+        for (values, word) in values.iter_mut().zip(words) {
+            for part in 0..64 / lanes {
+                let own_bits = _mm256_and_si256(_mm256_set1_epi16(((word ^ flip) >> (part * lanes)) as i16), bits);
+                let (vector, is_filled) =
+                    (values[part * lanes..].as_mut_ptr().cast(), _mm256_cmpeq_epi16(own_bits, bits));
+                // SAFETY: the vector's lanes lie within the 64 values.
+                unsafe {
+                    _mm256_storeu_si256(vector, _mm256_blendv_epi8(_mm256_loadu_si256(vector), fillings, is_filled))
+                };
+            }
+        }
     }
 
     #[target_feature(enable = "bmi2,popcnt")]

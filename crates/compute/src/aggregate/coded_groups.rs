@@ -48,10 +48,13 @@ impl CodedGroups {
     ) -> Vec<T> {
         let span = self.group_of_code.len();
         let mut totals = Totals::new(span + 1, values.len());
-        for_each_tile(&self.codes, mask, span, &mut |first_row, codes, range| {
-            let (values, only) = (&values[first_row..][..codes.len()], *range.start());
-            if range.len() > 1 {
-                return totals.add_rows(codes, values, move |sum, _, value| add(sum, term(value)));
+        let (mask, mut copy) = (mask.map(simd::words_of), [0; TILE_ROWS]);
+        for tile in Tile::all(&self.codes, mask.as_deref()) {
+            let (codes, only) = (tile.routes(&mut copy, span), tile.codes[0]);
+            let values = &values[tile.first_row..][..codes.len()];
+            if tile.range.len() > 1 {
+                totals.add_rows(codes, values, move |sum, _, value| add(sum, term(value)));
+                continue;
             }
             let sum = simd::vectorised(
                 #[inline(always)]
@@ -65,7 +68,7 @@ impl CodedGroups {
             );
             let total = totals.of(only.into());
             *total = add(*total, sum);
-        });
+        }
         self.by_group(totals.finish(add), groups, add)
     }
 
@@ -81,12 +84,20 @@ impl CodedGroups {
 /// How often each code below `span` occurs among the rows that `mask` marks.
 pub(super) fn count_codes(codes: &[u16], mask: Option<&BooleanBuffer>, span: usize) -> Vec<i64> {
     let mut counts = Totals::<u32>::new(span + 1, codes.len());
-    for_each_tile(codes, mask, span, &mut |_, codes, range| {
-        if range.len() > COMPARED_CODES_MAX {
-            return counts.add_rows(codes, codes, |count, _, _| count + 1);
+    let (mask, mut copy) = (mask.map(simd::words_of), [0; TILE_ROWS]);
+    for tile in Tile::all(codes, mask.as_deref()) {
+        if let (1, Some(mask)) = (tile.range.len(), tile.mask) {
+            *counts.of(tile.codes[0].into()) += mask.iter().map(|word| word.count_ones()).sum::<u32>();
+            continue;
         }
-        range.for_each(|code| *counts.of(code.into()) += u32::from(occurrences(codes, code)));
-    });
+        let routes = tile.routes(&mut copy, span);
+        match tile.range.len() > COMPARED_CODES_MAX {
+            true => counts.add_rows(routes, routes, |count, _, _| count + 1),
+            false => {
+                tile.range.clone().for_each(|code| *counts.of(code.into()) += u32::from(occurrences(routes, code)))
+            }
+        }
+    }
     counts.finish(|a, b| a + b).into_iter().take(span).map(i64::from).collect()
 }
 
@@ -103,26 +114,33 @@ fn occurrences(tile: &[u16], wanted: u16) -> u16 {
     )
 }
 
-/// Takes a tile's first row, its codes, and a range that holds those of its marked rows.
-type TileVisitor<'a> = &'a mut dyn FnMut(usize, &[u16], RangeInclusive<u16>);
+/// Some consecutive rows.
+struct Tile<'a> {
+    first_row: usize,
+    codes: &'a [u16],
+    /// The least and the greatest of the codes.
+    range: RangeInclusive<u16>,
+    /// The rows that are wanted, unless all are.
+    mask: Option<&'a [u64]>,
+}
 
-/// Visits each tile in which `mask` marks any row. The other rows have the code `span` there.
-fn for_each_tile(codes: &[u16], mask: Option<&BooleanBuffer>, span: usize, visit: TileVisitor<'_>) {
-    let (words, mut copy) = (mask.map(simd::words_of), [0; TILE_ROWS]);
-    for (number, mut tile) in codes.chunks(TILE_ROWS).enumerate() {
-        let (least, greatest) = simd::bounds(tile).unwrap_or_default();
-        if let Some(words) = &words {
-            let (words, copy) = (&words[number * TILE_ROWS / 64..][..tile.len().div_ceil(64)], &mut copy[..tile.len()]);
-            if words.iter().all(|&word| word == 0) {
-                continue;
-            }
-            copy.copy_from_slice(tile);
-            let discard = span as u16;
-            simd::update_by_words(copy, words, move |code, is_set| {
-                *code = select_unpredictable(is_set, *code, discard)
-            });
-            tile = copy;
-        }
-        visit(number * TILE_ROWS, tile, least..=greatest);
+impl<'a> Tile<'a> {
+    /// The tiles in which the words of a `mask` mark any row.
+    fn all(codes: &'a [u16], mask: Option<&'a [u64]>) -> impl Iterator<Item = Tile<'a>> {
+        codes.chunks(TILE_ROWS).zip((0..).step_by(TILE_ROWS)).filter_map(move |(codes, first_row)| {
+            let mask = mask.map(|words| &words[first_row / 64..][..codes.len().div_ceil(64)]);
+            let is_wanted = mask.is_none_or(|words| words.iter().any(|&word| word != 0));
+            let (least, greatest) = is_wanted.then(|| simd::bounds(codes))??;
+            Some(Tile { first_row, codes, range: least..=greatest, mask })
+        })
+    }
+
+    /// The codes, with `discard` for each row that is not wanted.
+    fn routes<'b>(&'b self, copy: &'b mut [u16; TILE_ROWS], discard: usize) -> &'b [u16] {
+        let Some(mask) = self.mask else { return self.codes };
+        let copy = &mut copy[..self.codes.len()];
+        copy.copy_from_slice(self.codes);
+        simd::fill_by_words(copy, mask, false, discard as u16);
+        copy
     }
 }

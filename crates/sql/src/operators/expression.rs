@@ -25,6 +25,7 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use firstlight_storage::tables::gather_bits;
 
 use super::batch::{RowBatch, decode, may_be_dictionary};
+use super::column_comparison;
 use super::metered::meter;
 use super::sizes::{reserve, scalar_bytes, take};
 use crate::semantics::{CONFIG, unguarded};
@@ -70,12 +71,33 @@ impl Expression {
 
     /// Evaluates a predicate for each row.
     pub(crate) fn test(&self, rows: &RowBatch) -> Result<BooleanArray> {
+        if let Some(outcomes) = self.compare_columns(rows)? {
+            return Ok(outcomes);
+        }
         let value = self.evaluate(rows)?;
         let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), expand_dictionary)?;
         match value.data_type() {
             DataType::Null => Ok(BooleanArray::new_null(rows.count)),
             _ => as_boolean_array(&value).cloned(),
         }
+    }
+
+    /// The fast path for a comparison between two columns, such as `delivered > due`.
+    fn compare_columns(&self, rows: &RowBatch) -> Result<Option<BooleanArray>> {
+        let Some(binary) = self.0.downcast_ref::<BinaryExpr>() else { return Ok(None) };
+        let [Some(left), Some(right)] = [binary.left(), binary.right()].map(|it| it.downcast_ref::<OfOneColumn>())
+        else {
+            return Ok(None);
+        };
+        let is_supported = |left, right| column_comparison::is_supported(left, *binary.op(), right);
+        if !is_supported(left.field.data_type(), right.field.data_type()) {
+            return Ok(None);
+        }
+        reserve(0)?;
+        let batch = rows.batch()?;
+        let (left, right) = (decode(&left.encoded(&batch)?)?, decode(&right.encoded(&batch)?)?);
+        Ok(is_supported(left.data_type(), right.data_type())
+            .then(|| column_comparison::compare(&left, *binary.op(), &right)))
     }
 
     /// Marks the rows for which a predicate is true, rather than false or NULL.

@@ -11,6 +11,7 @@ mod bounds_proof;
 mod broadcast_join;
 mod byte_order;
 mod choice;
+mod column_comparison;
 mod delegate;
 mod embedded;
 mod exact_window;

@@ -69,6 +69,8 @@ pub struct DecodedColumns {
     /// What `unprotected` is now limited to.
     limit_bytes: AtomicU64,
     is_shared: AtomicBool,
+    /// Whether the cache lacked room when it was last resized. Finding that out takes a lock on each of its shards.
+    was_full: AtomicBool,
     hits: AtomicU64,
     misses: AtomicU64,
 }
@@ -106,6 +108,7 @@ impl DecodedColumns {
             heap_bytes_max: u64::MAX,
             limit_bytes: AtomicU64::new(limit_bytes),
             is_shared: AtomicBool::new(false),
+            was_full: AtomicBool::new(capacity_bytes == 0),
             hits: AtomicU64::new(0),
             misses: AtomicU64::new(0),
         }
@@ -142,6 +145,7 @@ impl DecodedColumns {
         if self.limit_bytes.swap(bytes, Relaxed) != bytes {
             self.unprotected.set_capacity(bytes);
         }
+        self.was_full.store(!self.has_room(), Relaxed);
     }
 
     /// The memory that the cache now uses.
@@ -186,8 +190,12 @@ impl DecodedColumns {
         self.tiers.iter().chain([&self.unprotected]).any(|part| part.contains_key(&key))
     }
 
+    pub(super) fn was_full(&self) -> bool {
+        self.was_full.load(Relaxed)
+    }
+
     /// Whether a new column would evict none for some time.
-    pub(super) fn has_room(&self) -> bool {
+    fn has_room(&self) -> bool {
         self.unprotected.weight() < self.unprotected.capacity() / 4 * 3
     }
 

@@ -18,7 +18,7 @@ pub struct SharedRead {
 impl Table {
     /// Whether the cache is so full that it would evict a column before other scans came to it.
     pub fn outgrows_cache(&self) -> bool {
-        self.caches.decoded.as_ref().is_some_and(|cache| !cache.has_room())
+        self.caches.decoded.as_ref().is_some_and(|cache| cache.was_full())
     }
 
     /// Whether a read of these columns of a block would have to go to the disk or to the table's file.

@@ -82,7 +82,7 @@ pub(super) trait Codes {
 
 impl<Code: ArrowNativeType> Codes for [Code] {
     fn passing(&self, passes: impl Fn(u32) -> bool + Copy) -> BooleanBuffer {
-        test_each(self, move |code| passes(code.as_usize() as u32))
+        simd::marked(self, move |code| passes(code.as_usize() as u32))
     }
 
     fn in_range(&self, range: Range<usize>) -> BooleanBuffer {
@@ -110,20 +110,9 @@ pub fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) 
     }
 }
 
-fn test_each<Code: Copy + Default>(codes: &[Code], passes: impl Fn(Code) -> bool + Copy) -> BooleanBuffer {
-    let (whole, rest) = codes.as_chunks::<64>();
-    let last = std::array::from_fn(|row| rest.get(row).copied().unwrap_or_default());
-    let mut words = vec![0; whole.len() + 1];
-    simd::test_each(&mut words, whole, passes);
-    simd::test_each(&mut words[whole.len()..], &[last], passes);
-    BooleanBuffer::new(words.into(), 0, codes.len())
-}
-
-/// For each of `rows` rows, how many of the `masks` mark it.
+/// For each of `rows` rows, how many of the `masks` mark it. Each must mark only rows that the one before it does.
 pub fn count_marks(masks: &[BooleanBuffer], rows: usize) -> UInt16Array {
     let mut counts = vec![0_u16; rows];
-    for mask in masks {
-        simd::update_by_mask(&mut counts, mask, |count, is_marked| *count += u16::from(is_marked));
-    }
+    masks.iter().zip(1..).for_each(|(mask, count)| simd::fill_where(&mut counts, mask, true, count));
     counts.into()
 }

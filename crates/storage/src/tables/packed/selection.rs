@@ -31,7 +31,7 @@ static SET_BITS: ([[u16; 8]; 256], [u8; 256]) = {
 };
 
 /// Values that lie this far apart are picked one by one, so that those between are not read.
-const SPARSE_BYTES: usize = 64;
+const SPARSE_BYTES: usize = 32;
 
 /// Some of a batch's rows. It is built once, and serves every column.
 pub struct Selection {

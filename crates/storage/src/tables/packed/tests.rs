@@ -62,6 +62,9 @@ fn any_rows_of_any_type_come_back_bit_for_bit() {
             let selection = Selection::new(&mask);
             let expected = filter(&array, &BooleanArray::from(mask)).unwrap();
             assert_eq!(&packed.unpack(Some(&selection)).unwrap(), &expected);
+            let compact = packed.unpack_compactly(Some(&selection)).unwrap();
+            let plain = cast(&expected, &packed.data_type).unwrap();
+            assert_eq!(&compact.as_any_dictionary_opt().map_or(compact.clone(), |it| expand(it).unwrap()), &plain);
             assert_eq!(&selection.filter(&array).unwrap(), &expected);
         }
     }
@@ -94,6 +97,20 @@ fn a_range_marks_just_the_rows_in_it() {
                 let expected = values.iter().map(|value| value.is_some_and(|value| range.contains(&value)));
                 assert_eq!(packed.rows_within(range.clone()), Some(expected.collect()), "{range:?}");
             }
+        }
+    }
+}
+
+#[test]
+fn any_set_of_entries_marks_just_its_rows() {
+    for entries in [1, 5, 32, 33, 900] {
+        let codes = Vec::from_iter((0..2500).map(|row| (mix(3, row.max(1100)) % entries as u64) as u16));
+        let runs =
+            [0..0, 0..1, 2..4, 1..entries].map(|run| BooleanBuffer::collect_bool(entries, |it| run.contains(&it)));
+        for chosen in runs.into_iter().chain([mask(entries, 2)]).flat_map(|chosen| [!&chosen, chosen]) {
+            let expected = BooleanBuffer::from_iter(codes.iter().map(|&code| chosen.value(code.into())));
+            assert_eq!(gather_bits(&chosen, &codes), expected);
+            assert_eq!(Tiles::pack(&codes).chosen_by(&chosen), expected);
         }
     }
 }

@@ -110,7 +110,9 @@ impl<L: Lane> Tiles<L> {
         mut visit: impl FnMut(usize, &mut [L; TILE_ROWS]),
     ) {
         let mut values = Unpacked([L::zero(); TILE_ROWS]);
-        for (number, tile) in self.tiles().enumerate().filter(|(number, tile)| is_wanted(*number, tile)) {
+        let mut wanted = self.tiles().enumerate().filter(|(number, tile)| is_wanted(*number, tile)).peekable();
+        while let Some((number, tile)) = wanted.next() {
+            wanted.peek().into_iter().for_each(|(_, next)| simd::prefetch(next.words));
             tile.unpack(&mut values.0);
             visit(number, &mut values.0);
         }

@@ -44,7 +44,9 @@ impl DrawnRows {
     /// For each of the next rows, whether it was drawn, given whether the sample [lacks it](super::UnsampledRows).
     pub fn next_rows(&mut self, is_unsampled: &BooleanArray) -> BooleanArray {
         self.next_position += is_unsampled.len() as u64;
-        (!&(is_unsampled.values() | &self.extremes.next_rows(is_unsampled.len()))).into()
+        let mut is_other = self.extremes.next_rows(is_unsampled.len());
+        is_other |= is_unsampled.values();
+        (!&is_other).into()
     }
 
     /// The position and the key's byte of each row that `is_drawn`, which [`DrawnRows::next_rows`] must have just given.
