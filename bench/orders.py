@@ -22,6 +22,11 @@ KEYS = {
 }
 GROUPINGS = (*["shop"] * 4, "channel", "category", "courier", "category channel", "day", "week", "")
 
+LATE_RATE = "avg(CASE WHEN delivered > due THEN 1.0 ELSE 0.0 END) AS late_rate"
+LATE_BY_SHOP = Query(
+    "late_by_shop", "estimate", ("shop",), f"SELECT shop, count(*) AS n, {LATE_RATE} FROM orders GROUP BY shop"
+)
+
 
 def write_orders(folder: Path, rows: int, seed: int) -> Table:
     """Has DuckDB write the table, with a folder for each day, unless it is there. Its keys are unevenly frequent."""
@@ -62,7 +67,7 @@ def _question(random: Random, name: str) -> Query:
         "delivered IS NOT NULL",
     ]
     aggregates = [
-        "avg(CASE WHEN delivered > due THEN 1.0 ELSE 0.0 END) AS late_rate",
+        LATE_RATE,
         "avg(CASE WHEN outcome = 'returned' THEN 1.0 ELSE 0.0 END) AS return_rate",
         f"sum(price * {random.uniform(1.05, 1.3):.2f}) AS gross",
         "avg(price) AS mean_price",

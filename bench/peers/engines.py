@@ -1,6 +1,7 @@
 """The three engines behind one interface. The peers are embedded, so each needs a process of its own."""
 
 import json
+import re
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -27,11 +28,11 @@ class Engine(Protocol):
 
 
 class FirstlightNode(Engine):
-    def __init__(self, cluster: Cluster):
-        self.cluster = cluster
+    def __init__(self, cluster: Cluster, blocking: bool = False):
+        self.cluster, self.blocking = cluster, blocking
 
     def run(self, sql: str) -> Result:
-        last = parse_event(self.cluster.api.record(sql).lines[-1])
+        last = parse_event(self.cluster.api.record(sql, blocking=self.blocking).lines[-1])
         assert last["type"] == "final", last
         return Result({}, last["rows"])
 
@@ -59,6 +60,9 @@ class ClickHouse(Engine):
     SCANS = """scan_time DateTime64(6, 'UTC'), shipment_id Int64, event {text}, depot {text}, customer_id Int32,
         service {text}, promised_time DateTime64(6, 'UTC'), weight_kg Nullable(Float64), charge Decimal(12, 2),
         scanner_id Int32"""
+    ORDERS = """day Date, shop {text}, channel {text}, category {text}, courier Nullable(Int32), due Date,
+        delivered Nullable(Date), price Nullable(Decimal(12, 2)), km Nullable(Float64), items Nullable(Int32),
+        outcome {text}"""
     # The condition cache would remember a repeated query's filter. The rest write values as Firstlight's API does.
     SETTINGS = """use_query_condition_cache = 0, session_timezone = 'UTC', date_time_output_format = 'iso',
         output_format_json_quote_64bit_integers = 0, output_format_json_quote_decimals = 1,
@@ -71,22 +75,32 @@ class ClickHouse(Engine):
         self.idle = [chdb.connect(str(folder / "db")) for _ in range(ANALYSTS)]
         for connection in self.idle:
             connection.query(f"SET max_threads = {threads}, {self.SETTINGS}")
-        self.run(f"""CREATE TABLE depots (depot LowCardinality(String), region LowCardinality(String), is_hub Bool)
-            ENGINE = Memory AS SELECT depot, region, is_hub FROM file('{tables["depots"].path}/*.parquet')""")
+        if "scans" in tables:
+            self.run(f"""CREATE TABLE depots (depot LowCardinality(String), region LowCardinality(String), is_hub Bool)
+                ENGINE = Memory AS SELECT depot, region, is_hub FROM file('{tables["depots"].path}/*.parquet')""")
+            name, columns, text, layout = "scans", self.SCANS, "String", "toDate(scan_time) ORDER BY (depot, scan_time)"
+        else:
+            name, columns, text, layout = "orders", self.ORDERS, "Nullable(String)", "toYYYYMM(day) ORDER BY day"
+
+        def rows_of(files: Path) -> str:
+            return f"SELECT * FROM file('{files}', Parquet, $${columns.format(text=text)}$$)"
+
         if not is_native:
-            files, columns = f"{tables['scans'].path}/*.parquet", self.SCANS.format(text="String")
-            self.run(f"CREATE VIEW scans AS SELECT * FROM file('{files}', Parquet, $${columns}$$)")
+            self.run(f"CREATE VIEW {name} AS {rows_of(tables[name].path / '**.parquet')}")
             return
-        self.run(f"""CREATE TABLE scans ({self.SCANS.format(text="LowCardinality(String)")})
-            ENGINE = MergeTree PARTITION BY toDate(scan_time) ORDER BY (depot, scan_time)""")
+        native = columns.format(text=f"LowCardinality({text})")
+        self.run(f"CREATE TABLE {name} ({native}) ENGINE = MergeTree PARTITION BY {layout}")
         # Merges would be charged to the queries. The parts are written large, so that none is needed.
-        self.run("SYSTEM STOP MERGES scans")
+        self.run(f"SYSTEM STOP MERGES {name}")
         large = "min_insert_block_size_rows = 1e7, min_insert_block_size_bytes = 0, max_insert_threads = 1"
-        inserts = [f"INSERT INTO scans SELECT * FROM file('{it}') SETTINGS {large}" for it in tables["scans"].files()]
+        inserts = [f"INSERT INTO {name} {rows_of(it)} SETTINGS {large}" for it in tables[name].files()]
         with ThreadPoolExecutor(min(threads, ANALYSTS)) as loaders:
             list(loaders.map(self.run, inserts))
 
     def run(self, sql: str) -> Result:
+        # In ClickHouse a literal with a point is a float, and a date's week is a date.
+        sql = re.sub(r"price \* ([\d.]+)", r"price * toDecimal64('\1', 2)", sql)
+        sql = sql.replace("date_trunc('week', due) AS", "toString(date_trunc('week', due)) || 'T00:00:00' AS")
         connection = self.idle.pop()
         try:
             reply = connection.query(sql.replace("count(*) FILTER", "count() FILTER"), "JSONEachRow")

@@ -12,6 +12,7 @@ from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
+from bench.orders import LATE_BY_SHOP, order_questions
 from bench.peers.engines import ANALYSTS, ClickHouse, DuckDB, Engine, FirstlightNode
 from bench.questions import questions
 from bench.stage import add_with_sample
@@ -23,12 +24,16 @@ from support.tables import Tables
 from support.workload import CUSTOMERS_BY_DEPOT, LATE_BY_DEPOT, TOP_CUSTOMERS, TRANSIT_BY_SERVICE, Query
 
 LARGE_STATE = (TOP_CUSTOMERS, CUSTOMERS_BY_DEPOT, TRANSIT_BY_SERVICE)
-MAIN, RUSH = LATE_BY_DEPOT.name, f"{ANALYSTS} queries"
+MAIN, RUSH, BLOCKING_RUSH = "The main query", f"{ANALYSTS} queries", f"{ANALYSTS} queries, --blocking"
 FIRST_READ, AFTER_LARGE_JOB = f"{MAIN}, first read", f"{MAIN}, after a large job"
 # The default for a huge table.
 SAMPLE = "1/28"
-EVERY_COLUMN = """SELECT event, depot, service, max(scan_time), max(shipment_id), max(customer_id), max(promised_time),
-    max(weight_kg), max(charge), max(scanner_id) FROM scans GROUP BY event, depot, service"""
+EVERY_COLUMN = {
+    "scans": """SELECT event, depot, service, max(scan_time), max(shipment_id), max(customer_id), max(promised_time),
+        max(weight_kg), max(charge), max(scanner_id) FROM scans GROUP BY event, depot, service""",
+    "orders": """SELECT channel, outcome, max(shop), max(category), max(courier), max(due), max(delivered), max(price),
+        max(km), max(items) FROM orders GROUP BY channel, outcome""",
+}
 
 
 @dataclass
@@ -56,6 +61,14 @@ class Setting:
     tables: Tables
     scratch: Path
 
+    @property
+    def main(self) -> Query:
+        return LATE_BY_DEPOT if self.options.table == "scans" else LATE_BY_SHOP
+
+    @property
+    def large_state(self) -> tuple[Query, ...]:
+        return LARGE_STATE if self.options.table == "scans" else ()
+
     def peer(self, kind: type[DuckDB | ClickHouse], is_native: bool) -> Runs:
         with (
             TemporaryDirectory(dir=self.scratch) as folder,
@@ -69,20 +82,22 @@ class Setting:
         with self._node("20GiB") as node:
             # A column may be kept only on its second read.
             for _ in range(2):
-                node.run(EVERY_COLUMN)
+                node.run(EVERY_COLUMN[self.options.table])
             cache_bytes = node.cluster.api.metrics()["firstlight_decoded_bytes"]
-            runs.measure(node, MAIN, [LATE_BY_DEPOT], times)
-            runs.measure(node, RUSH, self._rush())
-            for query in LARGE_STATE * times:
+            runs.measure(node, MAIN, [self.main], times)
+            for _ in range(times):
+                runs.measure(node, RUSH, self._rush())
+                runs.measure(FirstlightNode(node.cluster, blocking=True), BLOCKING_RUSH, self._rush())
+            for query in self.large_state * times:
                 runs.measure(node, query.name, [query])
                 if query == TRANSIT_BY_SERVICE:
-                    runs.measure(node, AFTER_LARGE_JOB, [LATE_BY_DEPOT])
+                    runs.measure(node, AFTER_LARGE_JOB, [self.main])
         return runs, cache_bytes
 
-    def cramped(self) -> Runs:
+    def cramped(self, has_disk: bool) -> Runs:
         """With the memory for each row that a node of 96 GiB has for 75 GB of Parquet, given the default rows."""
-        runs = Runs("Firstlight, 4 GiB")
-        with self._node("4GiB") as node:
+        runs = Runs("Firstlight, 4 GiB" if has_disk else "The same, no disk")
+        with self._node("4GiB", () if has_disk else ("--cache", "0")) as node:
             runs.measure(node, RUSH, self._rush())
         return runs
 
@@ -90,31 +105,32 @@ class Setting:
         """With next to no memory for a cache. Later reads may still find columns on the node's disk."""
         runs = Runs("Firstlight, 1 GiB")
         with self._node("1GiB") as node:
-            runs.measure(node, FIRST_READ, [LATE_BY_DEPOT])
-            runs.measure(node, MAIN, [LATE_BY_DEPOT], self.options.runs)
+            runs.measure(node, FIRST_READ, [self.main])
+            runs.measure(node, MAIN, [self.main], self.options.runs)
         return runs
 
     def _rush(self) -> list[Query]:
-        return questions(Random(self.options.seed), ANALYSTS)
+        draw = questions if self.options.table == "scans" else order_questions
+        return draw(Random(self.options.seed), ANALYSTS)
 
     def _peer_in_this_process(self, kind: type[DuckDB | ClickHouse], is_native: bool, folder: Path) -> Runs:
         runs = Runs(f"{kind.__name__}, {'native' if is_native else 'Parquet'}")
         engine = kind(self.tables, self.options.cores, folder, is_native)
-        engine.run(LATE_BY_DEPOT.sql)
-        runs.measure(engine, MAIN, [LATE_BY_DEPOT], self.options.runs)
+        engine.run(self.main.sql)
+        runs.measure(engine, MAIN, [self.main], self.options.runs)
         runs.measure(engine, RUSH, self._rush())
-        for query in LARGE_STATE:
+        for query in self.large_state:
             runs.measure(engine, query.name, [query], self.options.runs)
         return runs
 
     @contextmanager
-    def _node(self, memory: str) -> Iterator[FirstlightNode]:
+    def _node(self, memory: str, node_options: tuple[str, ...] = ()) -> Iterator[FirstlightNode]:
         build, sizes = Firstlight(self.options.binary.resolve()), {"threads": self.options.cores, "memory": memory}
         with (
             TemporaryDirectory(dir=self.scratch) as folder,
-            running_cluster(build, Path(folder), nodes=1, **sizes) as cluster,
+            running_cluster(build, Path(folder), nodes=1, node_options=node_options, **sizes) as cluster,
         ):
-            cluster.add_table("depots", self.tables["depots"].path)
-            add_with_sample(cluster, "scans", self.tables["scans"], SAMPLE, self.options.seed)
+            for name, table in self.tables.items():
+                add_with_sample(cluster, name, table, "off" if name == "depots" else SAMPLE, self.options.seed)
             yield FirstlightNode(cluster)
             print(f"The node of {memory} peaked at {peak_memory_bytes(cluster.nodes[0].pid) / 2**30:.2f} GiB")

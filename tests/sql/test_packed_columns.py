@@ -8,6 +8,7 @@ import pytest
 
 from support import column_cache
 from support.cluster import Cluster, running_cluster
+from support.events import final
 from support.oracle import Oracle
 from support.processes import wait_until
 from support.promises import assert_promises_kept
@@ -59,6 +60,26 @@ def test_filters_and_choices_agree_with_duckdb_on_columns_in_memory(firstlight, 
         oracle = Oracle({"t": table})
         assert misses_of_all_queries(cluster, oracle) > 0
         assert misses_of_all_queries(cluster, oracle) == 0
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Australia/Lord_Howe"])
+def test_functions_of_times_and_narrow_decimals_agree_with_duckdb(firstlight, tmp_path, zone):
+    """The times span a change of the clock by half an hour, and each minute has enough rows to be evaluated once."""
+    rows = """SELECT TIMESTAMP '2026-10-03 09:00:00' + to_seconds(3 * i) AS seen, seen AT TIME ZONE 'UTC' AS instant,
+        seen + to_seconds(i % 3 - 1) AS due, if(i % 13 = 0, NULL, (i * 79 % 2003 / 20 - 50)::DECIMAL(12, 2)) AS price
+        FROM range(30000) AS numbers(i)"""
+    table = Table(tmp_path / "t.parquet")
+    pq.write_table(duckdb.sql(rows).to_arrow_table(), table.path, use_dictionary=False)
+    oracle = Oracle({"t": table})
+    oracle.db.execute(f"SET TimeZone = '{zone}'")
+    keys = ["epoch(date_trunc('day', {0}))", "hour({0}) * 60 + minute({0})", "{0}::DATE", "hour({0}) + second({0})"]
+    keys = [key.format(column) for key in keys for column in ("seen", "instant")]
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory=column_cache.ROOMY) as cluster:
+        cluster.add_table("t", table.path)
+        for key in [*keys, "time_bucket(INTERVAL 90 MINUTE, seen)", "time_bucket(INTERVAL 90 SECOND, seen)"]:
+            sql = f"""SELECT {key} AS k, sum(price * 1.1) AS paid, min(price) AS least,
+                count(*) FILTER (WHERE seen >= due) AS late FROM t GROUP BY 1"""
+            assert oracle.compute(sql).difference(final(cluster.api.run(sql, time_zone=zone))["rows"]) is None, key
 
 
 def test_a_small_node_keeps_columns_on_its_disk_through_a_restart_and_decodes_damaged_ones_again(
