@@ -86,7 +86,8 @@ class ClickHouse(Engine):
             return f"SELECT * FROM file('{files}', Parquet, $${columns.format(text=text)}$$)"
 
         if not is_native:
-            self.run(f"CREATE VIEW {name} AS {rows_of(tables[name].path / '**.parquet')}")
+            files = tables[name].path / ("*.parquet" if name == "scans" else "*/*.parquet")
+            self.run(f"CREATE VIEW {name} AS {rows_of(files)}")
             return
         native = columns.format(text=f"LowCardinality({text})")
         self.run(f"CREATE TABLE {name} ({native}) ENGINE = MergeTree PARTITION BY {layout}")
@@ -100,7 +101,7 @@ class ClickHouse(Engine):
     def run(self, sql: str) -> Result:
         # In ClickHouse a literal with a point is a float, and a date's week is a date.
         sql = re.sub(r"price \* ([\d.]+)", r"price * toDecimal64('\1', 2)", sql)
-        sql = sql.replace("date_trunc('week', due) AS", "toString(date_trunc('week', due)) || 'T00:00:00' AS")
+        sql = sql.replace("date_trunc('week', due) AS", "toString(date_trunc('week', due)) || 'T00:00:00Z' AS")
         connection = self.idle.pop()
         try:
             reply = connection.query(sql.replace("count(*) FILTER", "count() FILTER"), "JSONEachRow")

@@ -202,6 +202,7 @@ impl Rider {
         let (scan, mut progress) = (&self.scope.job.spec.scan, self.progress.lock());
         let map =
             scan.map_reading(block).filter(|_| !self.scope.ended.is_cancelled() && progress.begun.insert(block))?;
+        progress.pages.insert(block, None);
         let by_block = || scan.chunks_of(map).into_iter().map(|chunk| (chunk.block, chunk)).collect();
         progress.chunks.entry(map).or_insert_with(by_block).remove(&block)
     }
