@@ -44,7 +44,7 @@ def run_behind_the_leader(cluster: Cluster, sql: str) -> list:
     before = total(cluster, "chunks_mapped")
     with ThreadPoolExecutor(1) as analyst:
         with held_in_scan(2) as comment:
-            rider = analyst.submit(cluster.api.run, f"{sql} {comment}", blocking=True)
+            rider = analyst.submit(cluster.api.run, f"{sql} {comment}", blocking=True, maps=1)
             wait_until(lambda: total(cluster, "chunks_mapped") > before, "the rider has begun")
             assert cluster.api.run(LEADER, blocking=True)[-1]["type"] == "final"
         return rider.result()
@@ -61,9 +61,4 @@ def test_a_scan_that_is_behind_another_is_mapped_from_that_ones_reads(cluster, t
 
 def test_a_riders_error_is_its_own(cluster):
     sql = "SELECT sum(CASE WHEN scan_time > TIMESTAMP '2026-12-30 23:00:00' THEN service::INT END) FROM scans"
-    with ThreadPoolExecutor(1) as analyst:
-        with held_in_scan(0) as comment:
-            rider = analyst.submit(cluster.api.run, f"{sql} {comment}", blocking=True)
-            wait_until(lambda: total(cluster, "jobs_submitted") == 1, "the rider is submitted")
-            assert run_behind_the_leader(cluster, RIDERS[0])[-1]["type"] == "final"
-        assert "cast" in rider.result()[-1]["message"].lower()
+    assert "cast" in run_behind_the_leader(cluster, sql)[-1]["message"].lower()
