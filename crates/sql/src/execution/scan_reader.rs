@@ -60,8 +60,8 @@ impl ScanReader {
         self
     }
 
-    /// The columns that are decoded from `block`.
-    pub(crate) fn columns_of(&self, block: BlockId) -> Vec<usize> {
+    /// The table's columns that are decoded from `block`.
+    pub(super) fn columns_of(&self, block: BlockId) -> Vec<usize> {
         match self.in_sample(block) {
             Some((sample, sample_block)) => sample.columns_of(sample_block),
             None => self.scan_filter.for_block(block).columns,

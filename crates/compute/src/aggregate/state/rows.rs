@@ -47,10 +47,20 @@ impl<'a> GroupedRows<'a> {
         GroupedRows::of(RowGroups::listed(group_of_row, sizes), arguments, filters)
     }
 
+    /// Like [`new`](Self::new), if the sizes of the `groups` are not known yet.
+    pub fn counted(
+        group_of_row: Vec<u32>,
+        groups: usize,
+        arguments: &'a [Vec<ArrayRef>],
+        filters: &'a [Vec<BooleanArray>],
+    ) -> Self {
+        let sizes = count_by_group(&group_of_row, groups);
+        GroupedRows::new(group_of_row, sizes, arguments, filters)
+    }
+
     /// The same rows, in other groups.
     pub fn regrouped(&self, group_of_row: Vec<u32>, groups: usize) -> GroupedRows<'a> {
-        let sizes = count_by_group(&group_of_row, groups);
-        GroupedRows::new(group_of_row, sizes, self.arguments, self.filters)
+        GroupedRows::counted(group_of_row, groups, self.arguments, self.filters)
     }
 
     /// Like [`new`](Self::new), for groups in any form.

@@ -24,6 +24,7 @@ use arrow::error::ArrowError;
 use self::codes::{Codes, with_sorted_entries};
 pub use self::codes::{count_marks, dictionary_of, expand, gather_bits};
 use self::numbers::{Numbers, without_nulls};
+pub use self::numbers::{as_decimals, packed_bits};
 pub use self::selection::Selection;
 use self::tiles::Tiles;
 
