@@ -62,6 +62,16 @@ def test_filters_and_choices_agree_with_duckdb_on_columns_in_memory(firstlight, 
         assert misses_of_all_queries(cluster, oracle) == 0
 
 
+def test_a_block_of_several_batches_is_filtered_while_packed(firstlight, tmp_path):
+    table = Table(tmp_path / "t.parquet")
+    duckdb.sql(f"COPY ({ROWS.replace('30000', '450000')}) TO '{table.path}' (ROW_GROUP_SIZE 1000000)")
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory=column_cache.ROOMY) as cluster:
+        cluster.add_table("t", table.path)
+        oracle = Oracle({"t": table})
+        assert 0 < misses_of_all_queries(cluster, oracle) <= 2 * 7, "each column of the one block is missed twice"
+        assert misses_of_all_queries(cluster, oracle) == 0
+
+
 @pytest.mark.parametrize("zone", ["UTC", "Australia/Lord_Howe"])
 def test_functions_of_times_and_narrow_decimals_agree_with_duckdb(firstlight, tmp_path, zone):
     """The times span a change of the clock by half an hour, and each minute has enough rows to be evaluated once."""

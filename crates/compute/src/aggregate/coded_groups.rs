@@ -5,7 +5,6 @@
 //!
 //! Invariant: the order of the additions depends on the codes, so only exact sums may be made here.
 
-use std::hint::select_unpredictable;
 use std::ops::RangeInclusive;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
@@ -50,24 +49,8 @@ impl CodedGroups {
         let mut totals = Totals::new(span + 1, values.len());
         let (mask, mut copy) = (mask.map(simd::words_of), [0; TILE_ROWS]);
         for tile in Tile::all(&self.codes, mask.as_deref()) {
-            let (codes, only) = (tile.routes(&mut copy, span), tile.codes[0]);
-            let values = &values[tile.first_row..][..codes.len()];
-            if tile.range.len() > 1 {
-                totals.add_rows(codes, values, move |sum, _, value| add(sum, term(value)));
-                continue;
-            }
-            let sum = simd::vectorised(
-                #[inline(always)]
-                move || {
-                    let mut sum = T::default();
-                    for (&code, &value) in codes.iter().zip(values) {
-                        sum = add(sum, select_unpredictable(code == only, term(value), T::default()));
-                    }
-                    sum
-                },
-            );
-            let total = totals.of(only.into());
-            *total = add(*total, sum);
+            let values = &values[tile.first_row..][..tile.codes.len()];
+            totals.add_rows(tile.routes(&mut copy, span), values, move |sum, _, value| add(sum, term(value)));
         }
         self.by_group(totals.finish(add), groups, add)
     }

@@ -60,7 +60,7 @@ struct CacheFill {
 
 /// Where a requested column's values come from.
 enum ColumnSource {
-    /// All of the block's rows, from the cache or from the dictionary reader. It is packed only if they are one batch.
+    /// All of the block's rows, from the cache or from the dictionary reader. It is packed only if the batches are large.
     Whole(ScanColumn),
     /// The decoder's column at this position.
     Decoded(usize),
@@ -150,10 +150,17 @@ impl BlockBatches {
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
             Format::Lines => text::lines::open(&file, block)?,
         };
-        let is_one_batch = form == Form::Dictionary && block.weight <= batch_rows as u64;
+        let has_small_batches = batch_rows < DICTIONARY_BATCH_ROWS.min(block.weight as usize);
         let with_source = |(field, whole): (FieldRef, Option<ScanColumn>)| {
             let source = match (whole, decoder.position(field.name()).filter(|_| !is_in_folder(&field))) {
-                (Some(whole), _) if is_one_batch => ColumnSource::Whole(whole),
+                (Some(whole), _) if form == Form::Dictionary && !has_small_batches => {
+                    ColumnSource::Whole(match whole {
+                        ScanColumn::Packed(all) if all.rows() > batch_rows => ScanColumn::Packed(Arc::new(
+                            all.with_unpacked_entries().map_err(|error| file.failure(error))?,
+                        )),
+                        other => other,
+                    })
+                }
                 (Some(whole), _) => {
                     ColumnSource::Whole(ScanColumn::Decoded(whole.unpack().map_err(|error| file.failure(error))?))
                 }
@@ -208,7 +215,10 @@ impl BlockBatches {
         let (first_row, failure) = (self.rows_read, |error| self.file.failure(error));
         let column = |(field, source): &(FieldRef, ColumnSource)| {
             Ok(ScanColumn::Decoded(match source {
-                ColumnSource::Whole(packed @ ScanColumn::Packed(_)) => return Ok(packed.clone()),
+                ColumnSource::Whole(ScanColumn::Packed(all)) => {
+                    let part = if rows == all.rows() { all.clone() } else { Arc::new(all.slice(first_row, rows)) };
+                    return Ok(ScanColumn::Packed(part));
+                }
                 ColumnSource::Whole(ScanColumn::Decoded(all)) if self.form == Form::Dictionary => {
                     all.slice(first_row, rows)
                 }

@@ -110,7 +110,7 @@ impl Sections {
             Shape::Narrow(frame) => Values::Numbers(Numbers { frame, offsets: Offsets::Narrow(self.tiles(rows)?) }),
             Shape::Wide(frame) => Values::Numbers(Numbers { frame, offsets: Offsets::Wide(self.tiles(rows)?) }),
             Shape::Dictionary => {
-                let (mut codes, entries) = (self.tiles(rows)?, Box::new(self.column(data_type)?));
+                let (mut codes, entries) = (self.tiles(rows)?, Arc::new(self.column(data_type)?));
                 // Entries that were copied out of the file must not be held a second time through the codes.
                 if matches!(entries.values, Values::Unpacked(_)) {
                     [&mut codes.minima, &mut codes.maxima, &mut codes.words]

@@ -46,7 +46,7 @@ enum Values {
     Numbers(Numbers),
     Dictionary {
         codes: Tiles<u16>,
-        entries: Box<PackedColumn>,
+        entries: Arc<PackedColumn>,
     },
     /// Strings, booleans, very small or very large numbers, and nested values.
     Unpacked(ArrayRef),
@@ -60,7 +60,7 @@ impl PackedColumn {
             let (codes, entries) = (without_nulls(dictionary.keys().values(), nulls.as_ref()), dictionary.values());
             let sorted = entries.data_type().is_primitive().then(|| with_sorted_entries(&codes, entries).ok());
             let (codes, entries) = sorted.flatten().unwrap_or((codes, entries.clone()));
-            let (codes, entries) = (Tiles::pack(&codes), Box::new(PackedColumn::pack(&entries)));
+            let (codes, entries) = (Tiles::pack(&codes), Arc::new(PackedColumn::pack(&entries)));
             let data_type = entries.data_type.clone();
             return PackedColumn { data_type, rows, nulls, values: Values::Dictionary { codes, entries } };
         }
@@ -111,14 +111,27 @@ impl PackedColumn {
         }
     }
 
-    /// Like [`PackedColumn::unpack`], but decimals of a narrow range become a dictionary, at an eighth of the bytes. It
-    /// has every value in that range, whether or not a row does.
-    pub fn unpack_compactly(&self, selection: Option<&Selection>) -> Result<ArrayRef, ArrowError> {
-        let Values::Numbers(numbers) = &self.values else { return self.unpack(selection) };
-        let Some((codes, entries)) = numbers.unpack_coded(selection) else { return self.unpack(selection) };
-        let nulls = selection.map_or_else(|| self.nulls.clone(), |it| it.filter_nulls(self.nulls.as_ref()));
-        let entries = Decimal128Array::from(entries).with_data_type(self.data_type.clone());
-        Ok(Arc::new(dictionary_of(UInt16Array::new(codes.into(), nulls), Arc::new(entries))?))
+    /// The same column, whose slices will all unpack to one shared dictionary. An aggregate can then use its codes.
+    pub(super) fn with_unpacked_entries(&self) -> Result<PackedColumn, ArrowError> {
+        let mut column = self.slice(0, self.rows);
+        if let Values::Dictionary { entries, .. } = &mut column.values {
+            let values = Values::Unpacked(entries.unpack(None)?);
+            *entries = Arc::new(PackedColumn { values, ..entries.slice(0, entries.rows) });
+        }
+        Ok(column)
+    }
+
+    /// So many `rows` from `first_row`, which must start a tile. Nothing is copied.
+    pub(super) fn slice(&self, first_row: usize, rows: usize) -> PackedColumn {
+        let values = match &self.values {
+            Values::Numbers(numbers) => Values::Numbers(numbers.slice(first_row, rows)),
+            Values::Dictionary { codes, entries } => {
+                Values::Dictionary { codes: codes.slice(first_row, rows), entries: entries.clone() }
+            }
+            Values::Unpacked(array) => Values::Unpacked(array.slice(first_row, rows)),
+        };
+        let nulls = self.nulls.as_ref().map(|nulls| nulls.slice(first_row, rows));
+        PackedColumn { data_type: self.data_type.clone(), rows, nulls, values }
     }
 
     /// The entries of the column's dictionary, if it has one. None of them is NULL.

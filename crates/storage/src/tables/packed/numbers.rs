@@ -16,9 +16,6 @@ use super::tiles::Tiles;
 /// The scales at which floats that people wrote as decimals are whole.
 const FLOAT_SCALES: [f64; 6] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e6];
 
-/// With fewer rows for each entry, a dictionary would cost as much to make as it saves.
-const ROWS_PER_OFFSET_MIN: usize = 4;
-
 pub(super) struct Numbers {
     pub frame: Frame,
     pub offsets: Offsets,
@@ -81,14 +78,12 @@ impl Numbers {
         }
     }
 
-    /// The selected rows' offsets, and the value of each offset, if these are decimals with far fewer offsets than rows.
-    pub fn unpack_coded(&self, selection: Option<&Selection>) -> Option<(Vec<u16>, Vec<i128>)> {
-        let (Native::Bits128, Offsets::Narrow(tiles)) = (self.frame.native, &self.offsets) else { return None };
-        let greatest = u16::try_from(*tiles.maxima.iter().max()?).ok()?;
-        let value = |offset: u32| i128::from(self.frame.base + i64::from(self.frame.step) * i64::from(offset));
-        (ROWS_PER_OFFSET_MIN * usize::from(greatest) < selection.map_or(tiles.rows, Selection::count)).then(|| {
-            (tiles.unpack(selection, |offset| offset as u16), (0..u32::from(greatest) + 1).map(value).collect())
-        })
+    pub fn slice(&self, first_row: usize, rows: usize) -> Numbers {
+        let offsets = match &self.offsets {
+            Offsets::Narrow(tiles) => Offsets::Narrow(tiles.slice(first_row, rows)),
+            Offsets::Wide(tiles) => Offsets::Wide(tiles.slice(first_row, rows)),
+        };
+        Numbers { frame: self.frame, offsets }
     }
 
     /// Marks the rows whose integer is in `range`.

@@ -55,6 +55,10 @@ fn any_rows_of_any_type_come_back_bit_for_bit() {
     for (array, packed) in arrays.iter().flat_map(forms) {
         assert_eq!(&packed.unpack(None).unwrap(), &array);
         let rows = array.len();
+        for (first_row, count) in [(0, 1024), (1024, 1024), (1024, 1476)].into_iter().filter(|_| rows == 2500) {
+            let part = packed.with_unpacked_entries().unwrap().slice(first_row, count);
+            assert_eq!(&part.unpack(None).unwrap(), &array.slice(first_row, count));
+        }
         let last_tiles = BooleanBuffer::collect_bool(rows, |row| row >= 1024);
         for mask in
             [1, 2, 700, u64::MAX].map(|one_in| mask(rows + 5, one_in).slice(5, rows)).into_iter().chain([last_tiles])
@@ -62,9 +66,9 @@ fn any_rows_of_any_type_come_back_bit_for_bit() {
             let selection = Selection::new(&mask);
             let expected = filter(&array, &BooleanArray::from(mask)).unwrap();
             assert_eq!(&packed.unpack(Some(&selection)).unwrap(), &expected);
-            let compact = packed.unpack_compactly(Some(&selection)).unwrap();
-            let plain = cast(&expected, &packed.data_type).unwrap();
-            assert_eq!(&compact.as_any_dictionary_opt().map_or(compact.clone(), |it| expand(it).unwrap()), &plain);
+            if let Some(dictionary) = expected.as_any_dictionary_opt() {
+                assert_eq!(&expand(dictionary).unwrap(), &cast(&expected, &packed.data_type).unwrap());
+            }
             assert_eq!(&selection.filter(&array).unwrap(), &expected);
         }
     }

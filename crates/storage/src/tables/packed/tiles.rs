@@ -61,6 +61,15 @@ impl<L: Lane> Tiles<L> {
         (2 * self.minima.len() + self.words.len()) * size_of::<L>()
     }
 
+    /// So many `rows` from `first_row`, which must start a tile.
+    pub fn slice(&self, first_row: usize, rows: usize) -> Tiles<L> {
+        assert!(first_row.is_multiple_of(TILE_ROWS));
+        let (first, count) = (first_row / TILE_ROWS, rows.div_ceil(TILE_ROWS));
+        let mut lengths = self.tiles().map(|tile| tile.words.len());
+        let words = self.words.slice(lengths.by_ref().take(first).sum(), lengths.take(count).sum());
+        Tiles { rows, minima: self.minima.slice(first, count), maxima: self.maxima.slice(first, count), words }
+    }
+
     /// `convert` of the value of each selected row, or of every row. A tile with no selected row is not read.
     pub fn unpack<T>(&self, selection: Option<&Selection>, convert: impl Fn(L) -> T + Copy) -> Vec<T> {
         let mut unpacked = Vec::with_capacity(selection.map_or(self.rows, Selection::count));
@@ -110,9 +119,7 @@ impl<L: Lane> Tiles<L> {
         mut visit: impl FnMut(usize, &mut [L; TILE_ROWS]),
     ) {
         let mut values = Unpacked([L::zero(); TILE_ROWS]);
-        let mut wanted = self.tiles().enumerate().filter(|(number, tile)| is_wanted(*number, tile)).peekable();
-        while let Some((number, tile)) = wanted.next() {
-            wanted.peek().into_iter().for_each(|(_, next)| simd::prefetch(next.words));
+        for (number, tile) in self.tiles().enumerate().filter(|(number, tile)| is_wanted(*number, tile)) {
             tile.unpack(&mut values.0);
             visit(number, &mut values.0);
         }
