@@ -16,7 +16,7 @@ mod tiles;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, Decimal128Array, UInt16Array, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt16Array, make_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, UInt16Type};
 use arrow::error::ArrowError;
