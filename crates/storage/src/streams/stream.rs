@@ -10,14 +10,16 @@ use std::sync::{Arc, OnceLock};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use firstlight_model::Failure;
 use firstlight_model::stream::{
-    HIDDEN_COLUMN, PARTITIONS_MAX, Revision, Rules, StreamDefinition, StreamId, TIMING_COLUMN, UNKNOWN_KEYS_COLUMN,
-    may_read_unknown_keys,
+    HIDDEN_COLUMN, Head, PARTITIONS_MAX, Revision, Rules, StreamDefinition, StreamId, TIMING_COLUMN,
+    UNKNOWN_KEYS_COLUMN, may_read_unknown_keys,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::admissions::Admissions;
-use super::decisions::PartitionView;
+use super::log::Topic;
+use super::progress::PartitionView;
+use super::shared_read::SharedRead;
 use super::{Log, Logs, Stores, StreamEntry, dropped};
 use crate::tables::{JsonColumns, parse_nested_schema};
 
@@ -33,6 +35,7 @@ pub struct Stream {
     schema: SchemaRef,
     whole_schema: SchemaRef,
     time_column: usize,
+    pub(super) recent_heads: SharedRead<Arc<[Option<Head>]>>,
     shared: Arc<Shared>,
 }
 
@@ -121,6 +124,7 @@ impl Stream {
             logged: declared_and(&[unknown_keys]),
             declared: Arc::new(declared),
             time_column,
+            recent_heads: SharedRead::default(),
             log_store: logs.clone(),
             shared,
             entry,
@@ -150,7 +154,7 @@ impl Stream {
 
     /// The rules that decide records' timings and the watermark.
     pub fn rules(&self) -> Rules {
-        Rules { former_lateness: self.entry.former_lateness, ..self.definition().rules() }
+        self.entry.rules()
     }
 
     /// A parser of the stream's records.
@@ -196,7 +200,7 @@ impl Stream {
 
     pub(super) fn state_of(&self, partition: u32) -> &PartitionState {
         self.shared.partitions[partition as usize].get_or_init(|| {
-            let log = self.log_store.backend().partition(&self.entry.topic(), partition);
+            let log = self.log_store.backend().partition(&Topic::of(&self.entry), partition);
             let (view, serial_seen, admissions) = Default::default();
             Box::new(PartitionState { log, view, serial_seen, admissions })
         })
