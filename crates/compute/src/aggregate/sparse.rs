@@ -162,7 +162,7 @@ impl Aggregation {
 
     /// The observations column for `rows`, each of which is from one of these `units`.
     fn observe_units(&self, rows: &GroupedRows, units: &[BlockId]) -> Result<ArrayRef> {
-        let (cell_of_row, one_of_each_cell) = rank_cells(&rows.group_of_row, units, rows.groups);
+        let (cell_of_row, one_of_each_cell) = rank_cells(rows.group_of_row(), units, rows.groups);
         let (cells, states) = (rows.regrouped(cell_of_row, one_of_each_cell.len()), self.layout.measured_states());
         let totals = states.iter().map(|state| Ok(state.totals(&state.accumulate(&cells)?))).collect::<Result<_>>()?;
         // A level's own number stands for its totals and its moments. Any other unit has only totals.
@@ -177,7 +177,7 @@ impl Aggregation {
         // The group and the level whose totals are being added up from their random groups, and where those totals are.
         let (mut summed, mut first_sum) = (None, 0);
         for (cell, &row) in one_of_each_cell.iter().enumerate() {
-            let (group, unit) = (rows.group_of_row[row as usize], units[row as usize]);
+            let (group, unit) = (rows.group_of_row()[row as usize], units[row as usize]);
             if let Some((level, _)) = replicate_of(unit) {
                 if summed.replace((group, level)) != Some((group, level)) {
                     numbers.push(f64::from(level));

@@ -14,6 +14,7 @@ mod build_side;
 mod byte_order;
 pub(crate) mod cardinality;
 mod choice;
+mod column_comparison;
 mod delegate;
 mod embedded;
 mod exact_window;
@@ -41,6 +42,7 @@ mod sizes;
 mod sliding;
 pub(crate) mod sorter;
 mod sorting;
+mod time_grain;
 mod window;
 pub(crate) mod work;
 

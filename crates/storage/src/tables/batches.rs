@@ -13,7 +13,7 @@ use super::conversion::{cast_strictly, check_integers_kept};
 use super::decoded::{BlockKind, ColumnKey, DecodedColumns, Lookup};
 use super::decoder::{BATCH_ROWS, Decoder};
 use super::files::OpenFile;
-use super::packed::dictionary_of;
+use super::packed::{dictionary_of, expand};
 use super::scan_batch::{ScanBatch, ScanColumn};
 use super::{Format, Table, fetching, parquet, partitions, seal, text};
 
@@ -60,7 +60,7 @@ struct CacheFill {
 
 /// Where a requested column's values come from.
 enum ColumnSource {
-    /// All of the block's rows, from the cache or from the dictionary reader. It is packed only if they are one batch.
+    /// All of the block's rows, from the cache or from the dictionary reader. It is packed only if the batches are large.
     Whole(ScanColumn),
     /// The decoder's column at this position.
     Decoded(usize),
@@ -92,7 +92,6 @@ impl BlockBatches {
         let block = layout.block(id);
         let entry = &layout.files[block.file as usize];
         let block = entry.stored_range(block);
-        let file = layout.folder.open_cached(entry, table.caches.disk.as_ref())?;
         let is_in_folder =
             |field: &Field| layout.format != Format::Lines && partitions::is_constant(entry, field.name());
 
@@ -116,6 +115,9 @@ impl BlockBatches {
             }
             wanted.push((field.clone(), whole));
         }
+        let is_cached = cache.is_some() && wanted.iter().all(|(field, whole)| whole.is_some() || is_in_folder(field));
+        let unopened = is_cached.then(|| layout.folder.unopened(entry)).flatten();
+        let file = unopened.map_or_else(|| layout.folder.open_cached(entry, table.caches.disk.as_ref()), Ok)?;
         // In an object store, fetch all the remaining columns together, not one request at a time.
         fetching::buffer(&file, layout.format, block, &lacking(&wanted))?;
         let uncached = columns.iter().zip(&wanted).filter(|(_, (_, whole))| whole.is_none());
@@ -148,10 +150,17 @@ impl BlockBatches {
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
             Format::Lines => text::lines::open(&file, block)?,
         };
-        let is_one_batch = form == Form::Dictionary && block.weight <= batch_rows as u64;
+        let has_small_batches = batch_rows < DICTIONARY_BATCH_ROWS.min(block.weight as usize);
         let with_source = |(field, whole): (FieldRef, Option<ScanColumn>)| {
             let source = match (whole, decoder.position(field.name()).filter(|_| !is_in_folder(&field))) {
-                (Some(whole), _) if is_one_batch => ColumnSource::Whole(whole),
+                (Some(whole), _) if form == Form::Dictionary && !has_small_batches => {
+                    ColumnSource::Whole(match whole {
+                        ScanColumn::Packed(all) if all.rows() > batch_rows => ScanColumn::Packed(Arc::new(
+                            all.with_unpacked_entries().map_err(|error| file.failure(error))?,
+                        )),
+                        other => other,
+                    })
+                }
                 (Some(whole), _) => {
                     ColumnSource::Whole(ScanColumn::Decoded(whole.unpack().map_err(|error| file.failure(error))?))
                 }
@@ -206,7 +215,10 @@ impl BlockBatches {
         let (first_row, failure) = (self.rows_read, |error| self.file.failure(error));
         let column = |(field, source): &(FieldRef, ColumnSource)| {
             Ok(ScanColumn::Decoded(match source {
-                ColumnSource::Whole(packed @ ScanColumn::Packed(_)) => return Ok(packed.clone()),
+                ColumnSource::Whole(ScanColumn::Packed(all)) => {
+                    let part = if rows == all.rows() { all.clone() } else { Arc::new(all.slice(first_row, rows)) };
+                    return Ok(ScanColumn::Packed(part));
+                }
                 ColumnSource::Whole(ScanColumn::Decoded(all)) if self.form == Form::Dictionary => {
                     all.slice(first_row, rows)
                 }
@@ -292,7 +304,7 @@ fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
             dictionary.keys().unary(i32::from),
             dictionary.values().clone(),
         )?)),
-        _ => take(dictionary.values(), dictionary.keys(), None),
+        _ => expand(dictionary),
     }
 }
 

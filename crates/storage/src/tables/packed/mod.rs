@@ -2,7 +2,8 @@
 //!
 //! It is about as small as compressed Parquet, but a filter can test it as it is, and only the rows that pass are unpacked.
 //!
-//! Invariant: unpacking gives an array that equals the one that was packed, with the same dictionary if it had one.
+//! Invariant: unpacking gives an array that equals the one that was packed, with the same entries if it had a
+//! dictionary. Entries that are numbers come back sorted.
 
 mod codes;
 mod file;
@@ -20,7 +21,8 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, UInt16Type};
 use arrow::error::ArrowError;
 
-pub use self::codes::{count_marks, dictionary_of, gather_bits};
+use self::codes::{Codes, with_sorted_entries};
+pub use self::codes::{count_marks, dictionary_of, expand, gather_bits};
 use self::numbers::{Numbers, without_nulls};
 pub use self::numbers::{as_decimals, packed_bits};
 pub use self::selection::Selection;
@@ -44,7 +46,7 @@ enum Values {
     Numbers(Numbers),
     Dictionary {
         codes: Tiles<u16>,
-        entries: Box<PackedColumn>,
+        entries: Arc<PackedColumn>,
     },
     /// Strings, booleans, very small or very large numbers, and nested values.
     Unpacked(ArrayRef),
@@ -55,8 +57,10 @@ impl PackedColumn {
     pub(super) fn pack(array: &ArrayRef) -> PackedColumn {
         let (rows, nulls) = (array.len(), array.nulls().filter(|nulls| nulls.null_count() > 0).cloned());
         if let Some(dictionary) = array.as_dictionary_opt::<UInt16Type>() {
-            let codes = Tiles::pack(&without_nulls(dictionary.keys().values(), nulls.as_ref()));
-            let entries = Box::new(PackedColumn::pack(dictionary.values()));
+            let (codes, entries) = (without_nulls(dictionary.keys().values(), nulls.as_ref()), dictionary.values());
+            let sorted = entries.data_type().is_primitive().then(|| with_sorted_entries(&codes, entries).ok());
+            let (codes, entries) = sorted.flatten().unwrap_or((codes, entries.clone()));
+            let (codes, entries) = (Tiles::pack(&codes), Arc::new(PackedColumn::pack(&entries)));
             let data_type = entries.data_type.clone();
             return PackedColumn { data_type, rows, nulls, values: Values::Dictionary { codes, entries } };
         }
@@ -107,6 +111,29 @@ impl PackedColumn {
         }
     }
 
+    /// The same column, whose slices will all unpack to one shared dictionary. An aggregate can then use its codes.
+    pub(super) fn with_unpacked_entries(&self) -> Result<PackedColumn, ArrowError> {
+        let mut column = self.slice(0, self.rows);
+        if let Values::Dictionary { entries, .. } = &mut column.values {
+            let values = Values::Unpacked(entries.unpack(None)?);
+            *entries = Arc::new(PackedColumn { values, ..entries.slice(0, entries.rows) });
+        }
+        Ok(column)
+    }
+
+    /// So many `rows` from `first_row`, which must start a tile. Nothing is copied.
+    pub(super) fn slice(&self, first_row: usize, rows: usize) -> PackedColumn {
+        let values = match &self.values {
+            Values::Numbers(numbers) => Values::Numbers(numbers.slice(first_row, rows)),
+            Values::Dictionary { codes, entries } => {
+                Values::Dictionary { codes: codes.slice(first_row, rows), entries: entries.clone() }
+            }
+            Values::Unpacked(array) => Values::Unpacked(array.slice(first_row, rows)),
+        };
+        let nulls = self.nulls.as_ref().map(|nulls| nulls.slice(first_row, rows));
+        PackedColumn { data_type: self.data_type.clone(), rows, nulls, values }
+    }
+
     /// The entries of the column's dictionary, if it has one. None of them is NULL.
     pub fn entries(&self) -> Option<&PackedColumn> {
         if let Values::Dictionary { entries, .. } = &self.values { Some(entries) } else { None }
@@ -115,19 +142,7 @@ impl PackedColumn {
     /// Marks the rows whose entry is `chosen`, and the NULLs if `with_nulls`. `None` if the column has no dictionary.
     pub fn rows_with_entries(&self, chosen: &BooleanBuffer, with_nulls: bool) -> Option<BooleanBuffer> {
         let Values::Dictionary { codes, .. } = &self.values else { return None };
-        // Comparing codes is vectorised, and looking them up is not.
-        let as_range = |bits: &BooleanBuffer| {
-            let mut runs = bits.set_slices();
-            let (start, end) = runs.next().unwrap_or_default();
-            runs.next().is_none().then(|| codes.within(start as i128..=end as i128 - 1))
-        };
-        let marked = as_range(chosen).or_else(|| as_range(&!chosen).map(|others| !&others)).unwrap_or_else(|| {
-            let mut table = [false; 1 << 16];
-            chosen.set_indices().for_each(|code| table[code] = true);
-            let passes = |code: u16| table[usize::from(code)];
-            codes.test(|min, max| (min == max).then(|| passes(min)), passes)
-        });
-        Some(self.with_nulls_as(marked, with_nulls))
+        Some(self.with_nulls_as(codes.chosen_by(chosen), with_nulls))
     }
 
     /// Marks the rows whose value is in `range`. `None` unless the column is stored as signed integers, as times and

@@ -55,6 +55,10 @@ fn any_rows_of_any_type_come_back_bit_for_bit() {
     for (array, packed) in arrays.iter().flat_map(forms) {
         assert_eq!(&packed.unpack(None).unwrap(), &array);
         let rows = array.len();
+        for (first_row, count) in [(0, 1024), (1024, 1024), (1024, 1476)].into_iter().filter(|_| rows == 2500) {
+            let part = packed.with_unpacked_entries().unwrap().slice(first_row, count);
+            assert_eq!(&part.unpack(None).unwrap(), &array.slice(first_row, count));
+        }
         let last_tiles = BooleanBuffer::collect_bool(rows, |row| row >= 1024);
         for mask in
             [1, 2, 700, u64::MAX].map(|one_in| mask(rows + 5, one_in).slice(5, rows)).into_iter().chain([last_tiles])
@@ -62,6 +66,9 @@ fn any_rows_of_any_type_come_back_bit_for_bit() {
             let selection = Selection::new(&mask);
             let expected = filter(&array, &BooleanArray::from(mask)).unwrap();
             assert_eq!(&packed.unpack(Some(&selection)).unwrap(), &expected);
+            if let Some(dictionary) = expected.as_any_dictionary_opt() {
+                assert_eq!(&expand(dictionary).unwrap(), &cast(&expected, &packed.data_type).unwrap());
+            }
             assert_eq!(&selection.filter(&array).unwrap(), &expected);
         }
     }
@@ -94,6 +101,20 @@ fn a_range_marks_just_the_rows_in_it() {
                 let expected = values.iter().map(|value| value.is_some_and(|value| range.contains(&value)));
                 assert_eq!(packed.rows_within(range.clone()), Some(expected.collect()), "{range:?}");
             }
+        }
+    }
+}
+
+#[test]
+fn any_set_of_entries_marks_just_its_rows() {
+    for entries in [1, 5, 32, 33, 900] {
+        let codes = Vec::from_iter((0..2500).map(|row| (mix(3, row.max(1100)) % entries as u64) as u16));
+        let runs =
+            [0..0, 0..1, 2..4, 1..entries].map(|run| BooleanBuffer::collect_bool(entries, |it| run.contains(&it)));
+        for chosen in runs.into_iter().chain([mask(entries, 2)]).flat_map(|chosen| [!&chosen, chosen]) {
+            let expected = BooleanBuffer::from_iter(codes.iter().map(|&code| chosen.value(code.into())));
+            assert_eq!(gather_bits(&chosen, &codes), expected);
+            assert_eq!(Tiles::pack(&codes).chosen_by(&chosen), expected);
         }
     }
 }
