@@ -175,6 +175,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 260 [Views and saved tables](260-views-and-saved-tables.md)
 - 371 [Uploads that lose nothing, and dropped tables that stay bounded](371-uploads-and-dropped-tables.md)
 - 261 [Skipping blocks through subqueries](261-skipping-through-subqueries.md)
+- 360 [Joins by cost](360-joins-by-cost.md)
+- 361 [Threads that help](361-threads-that-help.md)
+- 362 [Windows and sorts](362-windows-and-sorts.md)
+- 363 [Limiting the planner by work](363-limiting-the-planner-by-work.md)
 
 ## Tests and audits
 

@@ -19,7 +19,8 @@ SCANS_AT_SCALE_1 = 6_000_000
 BY_TIME = "PARTITION BY shipment_id ORDER BY scan_time, event, depot"
 WINDOWS = {
     "latest": """SELECT event, count(*) AS n FROM (SELECT event, row_number() OVER
-        (PARTITION BY shipment_id ORDER BY scan_time DESC, event) AS place FROM scans) WHERE place = 1 GROUP BY event""",
+        (PARTITION BY shipment_id ORDER BY scan_time DESC, event) AS place FROM scans)
+        WHERE place = 1 GROUP BY event""",
     "dwell": f"""SELECT event, avg(epoch(gap)) AS gap_s
         FROM (SELECT event, lead(scan_time) OVER ({BY_TIME}) - scan_time AS gap FROM scans) GROUP BY event""",
     "moves": f"""SELECT before, event, count(*) AS n

@@ -1,0 +1,52 @@
+# 360. Joins by cost
+
+## The problem
+
+Joins ran in the order of the text. At scale 1, on a busy machine, TPC-DS took about 3 times DuckDB's time, and its Q72 took 54 times. The plans
+and profiles showed four causes, of which order was only one:
+
+- One thread on each node evaluated every broadcast side, while the others waited. Q11 gave its first estimate after 2.2 s of its 2.3.
+- DataFusion joined those sides with both inputs in memory, copying every string at every join: half of Q11's CPU.
+- A fact table was aggregated or shuffled whole, though a filtered dimension then dropped 99% of it.
+- A shuffle sorted its rows into a million buckets, so every merge copied them one by one.
+
+## What keeps stored plans valid
+
+A job stores its text and a digest of its logical plan, and every node plans it again. The rewrites come after the digest, so no edition and no
+stored field changed. Continuous queries skip them, an ended job needs only its schema, and two builds never share a batch job.
+
+## Where estimates come from
+
+| Option | Verdict |
+| --- | --- |
+| Run each dimension's filter while planning | Not built. The counts would have to be stored, and a submit that must not wait for the store would get another plan. |
+| Sketches of distinct values in the index | Not built. It is the right cure for text keys, but changes a stored format. |
+| **Rows and bounds from the index** | Chosen. The plan is a function of what it already pins. |
+
+Such estimates are rough, so each mechanism is built to survive a wrong one:
+
+| Mechanism | If the estimate is wrong |
+| --- | --- |
+| A join's keys filter the scan below it, as a bitmap | It uses the real keys, so the order of a star's joins hardly matters. |
+| A semi join on a small table, pushed below aggregates and shuffles | The small table is read twice for nothing. |
+| A *key list* from one side of a shuffle join filters the other | A list that passes 8 MiB becomes "no filter". |
+| The groups of a large table are broadcast | Only a bound decides that, never an estimate. |
+
+Broadcasting whatever is *expected* to be small was the first plan. It turns a bad guess into a failed query, and so became the key list.
+
+## Wrong guesses
+
+- **The textbook formula on a calendar.** `d_year = 2001` keeps 1/200 of `date_dim`, but a fifth of the sales. The smaller domain now counts.
+- **"A text column is as distinct as its table has rows."** Then `buyers.region = shops.region` looks like a join by key, and is done first, to
+  spare the large table a probe. A query that had always run then ran out of 1 GiB. `test_join_plans.py` keeps it. A join that the bounds cannot vouch
+  for is now never made a build side.
+- **A threshold on the whole cost.** TPC-H's Q21 kept its written order, since two shuffles that no order avoids hid the difference.
+- **Filtering one branch of a union is harmless.** The groups that it leaves incomplete are dropped by the join, but a `HAVING` could divide by zero first.
+  Found by reading.
+
+## What is left
+
+- Maps cannot wait for a stage, so the sampled table is shuffled whole against any other large table, however few rows that leaves (TPC-H Q18,
+  TPC-DS Q54). Not sampling it would be quicker, and would lose every estimate.
+- Grouping by a join's key before the join would spare Q22 and Q67 their strings, but an aggregate of aggregates has no intervals.
+- The single-stage and the multi-stage planner share these rewrites, but are still two.
