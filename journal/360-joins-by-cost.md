@@ -44,6 +44,9 @@ Broadcasting whatever is *expected* to be small was the first plan. It turns a b
 - **Filtering one branch of a union is harmless.** The groups that it leaves incomplete are dropped by the join, but a `HAVING` could divide by zero first.
   Found by reading.
 
+One fault got past the tests: listing each key once read beyond the last bucket, if the last row repeated a key. Fresh seeds hit it in one query of 100, and the
+fuzzer counted each crash as a refusal, of which it allows 8%. It now counts a crash as a wrong answer.
+
 ## What is left
 
 - Maps cannot wait for a stage, so the sampled table is shuffled whole against any other large table, however few rows that leaves (TPC-H Q18,

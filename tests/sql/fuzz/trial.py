@@ -20,7 +20,7 @@ from support.promises import check_job
 from support.tables import Tables
 
 # An error that says any of this is a bug, not a refusal.
-BUGS = re.compile("panic|internal error|bug in", re.IGNORECASE)
+BUGS = re.compile("panic|crashed|internal error|bug in", re.IGNORECASE)
 EXACT_NUMBER = re.compile(r"DECIMAL.*\)$|INTEGER$|.*INT$")
 # A covariance that is exactly zero is only nearly so to DuckDB.
 ROUNDING_AT_ZERO = 1e-12

@@ -140,7 +140,7 @@ impl JoinIndex {
 
     /// The first row of each bucket.
     pub(super) fn first_rows(&self) -> UInt32Array {
-        let buckets = 1..=self.members.len().max(self.starts.len().saturating_sub(2)) as u32;
+        let buckets = 1..=self.starts.len().checked_sub(2).unwrap_or(self.members.len()) as u32;
         UInt32Array::from_iter_values(buckets.filter_map(|bucket| self.rows_in(bucket).first().copied()))
     }
 
@@ -222,4 +222,23 @@ fn hash_in_shards(codes: Vec<u64>) -> Result<(Vec<u32>, Vec<Shard>)> {
 /// Fibonacci hashing, and then a multiply-shift range reduction.
 fn shard_of(code: u64, shards: usize) -> usize {
     ((code.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) as usize * shards) >> 32
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    #[test]
+    fn each_key_has_one_first_row_whether_or_not_the_last_row_repeats_one() {
+        for (keys, expected) in
+            [(vec![7, 8, 7, 7], vec![0, 1]), (vec![7, 7, 8], vec![0, 2]), (vec![8, 7], vec![0, 1]), (vec![], vec![])]
+        {
+            let index = JoinIndex::new(&[Arc::new(Int64Array::from(keys.clone()))], keys.len(), true).unwrap();
+            assert_eq!(index.first_rows().values().to_vec(), expected);
+        }
+    }
 }
