@@ -40,6 +40,7 @@ mod remote;
 mod sample;
 mod scan_batch;
 mod seal;
+mod shared_read;
 mod snapshot;
 mod source;
 mod stamps;
@@ -59,7 +60,9 @@ pub use self::fetching::Fetch;
 pub use self::globs::root_of;
 pub use self::index::{IndexRoot, Part, PartId};
 pub use self::names::Format;
-pub use self::packed::{PackedColumn, Selection, as_decimals, count_marks, dictionary_of, gather_bits, packed_bits};
+pub use self::packed::{
+    PackedColumn, Selection, as_decimals, count_marks, dictionary_of, expand, gather_bits, packed_bits,
+};
 pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
@@ -70,6 +73,7 @@ pub use self::sample::{
 pub use self::scan_batch::{ScanBatch, ScanColumn};
 pub use self::seal::finish_sealed;
 pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_seal};
+pub use self::shared_read::SharedRead;
 pub use self::snapshot::Table;
 pub use self::source::{Occasion, Snapshot, SnapshotSource, SourceState, source_of};
 pub use self::statistics::ColumnStatistics;
