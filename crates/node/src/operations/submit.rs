@@ -14,6 +14,7 @@ use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::JobState;
 use firstlight_sql::Planned;
 use firstlight_transport::Exchange;
+use futures::FutureExt;
 use futures::future::join;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -136,9 +137,11 @@ impl Submitter {
         }
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned = abandoned
-                .run_until_cancelled(Box::pin(retry_if_late(|| self.planner.plan(id, user, submission.clone()))));
-            let (planned, room) = join(planned, Box::pin(retry_if_late(|| self.records.check_room(user)))).await;
+            let planned = abandoned.run_until_cancelled(Box::pin(retry_if_late(|| {
+                self.planner.plan(id, user, submission.clone()).boxed()
+            })));
+            let (planned, room) =
+                join(planned, Box::pin(retry_if_late(|| self.records.check_room(user).boxed()))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
             self.outputs.prepare(id, &planned.plan).await.map(|()| planned)
