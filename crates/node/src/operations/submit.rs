@@ -137,11 +137,11 @@ impl Submitter {
         }
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned = abandoned.run_until_cancelled(Box::pin(retry_if_late(|| {
+            let planned = abandoned.run_until_cancelled(FutureExt::boxed(retry_if_late(|| {
                 self.planner.plan(id, user, submission.clone()).boxed()
             })));
             let (planned, room) =
-                join(planned, Box::pin(retry_if_late(|| self.records.check_room(user).boxed()))).await;
+                join(planned, FutureExt::boxed(retry_if_late(|| self.records.check_room(user).boxed()))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
             self.outputs.prepare(id, &planned.plan).await.map(|()| planned)
