@@ -27,3 +27,6 @@ The same load then ran 12 times for 25 s, on a lightly optimised build and share
 Five of those had a refresh of 10.8 to 14.0 s. In the other three the machine's load passed 150, and etcd took over 2 s to answer. A submit then got 503,
 which the test's client does not repeat, so it waited to the end with no job. That is the likely cause, though it is not proven for the first run. Reading the run queue showed no lost wake-up.
 The test's message now has the clients' errors.
+
+A later run on shared cores met that 503 three times or more, each in reading the job's own plan. A submit reads that when its write has missed the deadline and yet succeeded, and the read was not retried. It is now.
+In that run two heavy jobs also waited 12.3 and 13.4 s. [Their shuffle now gives way to their answers](../320-cuts-that-can-be-answered-in-time.md), but no margin has been shown since.

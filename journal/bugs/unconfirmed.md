@@ -71,3 +71,6 @@ Watches and lost leases now ease off, but that has not been tried at this size, 
 `test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping[and a survivor pauses]` failed once in a full run: 698 chunks were mapped twice, where 581 are allowed.
 The answer was right. The log shows three of its eight nodes judged starved, and one of them raced after the kill, which would explain the excess. A build ran at idle priority
 beside that run, but we have not shown it to be the cause. The test and the engine are unchanged. Both cases then passed 12 of 12 runs on two cores of their own, and had passed two earlier full runs.
+With three of the nodes on one crowded core, four runs of the same steps each raced two to four tasks, and redid 377 to 777 chunks more than the dead node had. Those runs also moved reducers, so they are not quite that failure.
+A race discarded all that the straggler had mapped and not committed. The straggler is now asked for that first, and is waited for as long as mapping it again would take, up to 3 s.
+Both cases have passed once since. A node that sends nothing in that time still loses its chunks.

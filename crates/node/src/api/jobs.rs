@@ -12,8 +12,8 @@ use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::output::Publication;
 use firstlight_transport::Exchange;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -125,12 +125,13 @@ impl JobsApi {
 
     /// Describes how a query would run, without running it.
     pub async fn explain(&self, user: &str, submission: Submission) -> Result<String, Failure> {
-        self.planner.explain(user, Submission { session: Session::clone(&self.session), ..submission }).await
+        self.planner.explain(user, Submission { session: Session::clone(&self.session), ..submission }).boxed().await
     }
 
     /// Describes a query's answer, without running it. A continuous query is refused.
     pub async fn describe(&self, user: &str, sql: String) -> Result<firstlight_sql::Description, Failure> {
-        self.planner.describe(user, &self.session, sql).await
+        // Boxed, or a caller's future nests deeper than the compiler allows.
+        self.planner.describe(user, &self.session, sql).boxed().await
     }
 
     /// The SQL types that the planner infers for a query's parameters, by their names, such as `$1`.

@@ -33,7 +33,6 @@ mod statements;
 pub(crate) mod submit;
 
 use firstlight_model::Failure;
-use firstlight_storage::meta::is_missed_deadline;
 use firstlight_storage::retry::{attempts, retry_transient_with};
 
 /// A burst of submits can make the metadata store miss a deadline. That is a reason to try again, not to refuse.
@@ -45,15 +44,4 @@ where
     F: Future<Output = Result<T, Failure>>,
 {
     retry_transient_with(attempts(STORE_ATTEMPTS), attempt).await
-}
-
-/// Repeats an operation once if the metadata store missed its deadline. Its other failures are not worth a client's wait.
-async fn retry_if_late<T, F>(mut attempt: impl FnMut() -> F) -> Result<T, Failure>
-where
-    F: Future<Output = Result<T, Failure>>,
-{
-    match attempt().await {
-        Err(failure) if is_missed_deadline(&failure) => attempt().await,
-        outcome => outcome,
-    }
 }

@@ -14,7 +14,6 @@ use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::JobState;
 use firstlight_sql::Planned;
 use firstlight_transport::Exchange;
-use futures::FutureExt;
 use futures::future::join;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -22,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::follow::Feed;
 use super::planning::Planner;
-use super::{retry_briefly, retry_if_late};
+use super::retry_briefly;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Halt, JobRecords, RequestDigest};
 use crate::cluster::wire::{Message, encode};
@@ -137,11 +136,8 @@ impl Submitter {
         }
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned = abandoned.run_until_cancelled(FutureExt::boxed(retry_if_late(|| {
-                self.planner.plan(id, user, submission.clone()).boxed()
-            })));
-            let (planned, room) =
-                join(planned, FutureExt::boxed(retry_if_late(|| self.records.check_room(user).boxed()))).await;
+            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission)));
+            let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
             self.outputs.prepare(id, &planned.plan).await.map(|()| planned)
@@ -175,7 +171,8 @@ impl Submitter {
                 return Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), updates: None });
             }
             let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
-            let stored = self.records.plan_and_request(id).await?.ok_or_else(vanished)?;
+            // A write that missed its deadline leads here, so the store is probably still slow.
+            let stored = retry_briefly(|| self.records.plan_and_request(id)).await?.ok_or_else(vanished)?;
             // If the stored plan is this very one, then its output's hidden folder belongs to the job.
             if stored.0 != *plan {
                 output::discard(&plan).await;

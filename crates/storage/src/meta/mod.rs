@@ -265,18 +265,11 @@ trait MetaBackend: Send + Sync {
     async fn release(&self, key: &str, lease: LeaseId) -> Result<(), Failure>;
 }
 
-const MISSED_DEADLINE: &str = "the metadata store did not";
-
-/// Whether `failure` is that of a call to the metadata store that took too long.
-pub fn is_missed_deadline(failure: &Failure) -> bool {
-    matches!(failure, Failure::Transient(why) if why.starts_with(MISSED_DEADLINE))
-}
-
 /// Fails `call` as transient if it takes longer than [`DEADLINE`].
 async fn with_timeout<T>(verb: &str, key: &str, call: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
     tokio::time::timeout(DEADLINE, call).await.unwrap_or_else(|_| {
         Err(Failure::Transient(format!(
-            "{MISSED_DEADLINE} {verb} {key:?} within {DEADLINE:?}; if this lasts, \
+            "the metadata store did not {verb} {key:?} within {DEADLINE:?}; if this lasts, \
              check its disk, or etcd's quorum"
         )))
     })
