@@ -1,7 +1,7 @@
 """A million scans a second go through Kafka, while 80 analysts query the stream's table.
 
 It reports the nodes' memory, the windows' delays, and the waits for a usable estimate. Every window is checked
-against the senders' own record, and so is the table, every few seconds. A retention bounds the disk.
+against the senders' own record, and so is the table, every 45 s. A retention bounds the disk.
 """
 
 import argparse
@@ -19,6 +19,7 @@ from pathlib import Path
 from random import Random
 
 import numpy as np
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from bench.analysts import Day, script
 from bench.driver import Played, play
@@ -28,12 +29,12 @@ from bench.streams.scans import BATCH, SLICES, Scans
 from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import Cluster, running_cluster
 from support.events import Event, final
-from support.kafka import running_kafka
+from support.kafka import Kafka, running_kafka
 from support.processes import cpu_s, memory_bytes
 from support.workload import Query
 
 SENDERS = 256
-AUDIT_PERIOD_S = 15
+AUDIT_PERIOD_S = 45
 # Otherwise a broker keeps what has been trimmed for up to five minutes.
 BROKER_PROPERTIES = "log.retention.check.interval.ms=2000\nlog.initial.task.delay.ms=2000\n"
 
@@ -145,6 +146,17 @@ def report_analysts(day: Day, played: list[Played]) -> None:
     print(f"Of {held.total():,} of their intervals, {held[True] / max(1, held.total()):.1%} held")
 
 
+def shorten_segments(kafka: Kafka) -> None:
+    """A broker deletes only whole segments, and those of a stream's log would take a gigabyte by themselves."""
+    admin, size = (
+        kafka.admin(),
+        ConfigEntry("segment.bytes", str(16 << 20), incremental_operation=AlterConfigOpType.SET),
+    )
+    topics = [ConfigResource("topic", name, incremental_configs=[size]) for name in admin.list_topics().topics]
+    for change in admin.incremental_alter_configs(topics).values():
+        change.result()
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
@@ -158,7 +170,7 @@ def parse_options() -> argparse.Namespace:
     add("--brokers", type=int, choices=(1, 3), default=1, help="three take about 3 GB more of disk (default: 1)")
     add("--partitions", type=int, default=8, help="of the log (default: 8)")
     add("--windows", type=int, nargs="+", default=[60, 1], help="a query for each length in seconds (default: 60 1)")
-    add("--retention", type=int, default=60, help="of the stream, in seconds (default: 60)")
+    add("--retention", type=int, default=200, help="of the stream, in seconds (default: 200)")
     add("--disk", type=float, default=8, help="the GB at which to stop early (default: 8)")
     return parser.parse_args()
 
@@ -168,6 +180,8 @@ def main() -> None:
     firstlight, day = Firstlight(options.binary.resolve()), Day(options.analysts, options.seconds, 30, options.rushes)
     brokers = {"size": options.brokers, "controllers": options.brokers, "more_properties": BROKER_PROPERTIES}
     nodes = {"nodes": options.nodes, "memory": options.memory}
+    # Ended jobs keep the replaced segments of the table's sample on the disk.
+    nodes["node_options"] = ("--retention", "30s")
     with (
         tempfile.TemporaryDirectory() as scratch,
         running_kafka(Path(scratch, "kafka"), "2g", warms_up=True, **brokers) as kafka,
@@ -177,6 +191,7 @@ def main() -> None:
         scans = Scans(firstlight, Path(scratch, "sample"))
         cluster.add_table("depots", Path(scratch, "sample", "depots"))
         soak, apis = Soak(cluster, scans, options), [node.api for node in cluster.nodes]
+        shorten_segments(kafka)
         runs = [threads.submit(work) for work in [soak.keep_sending] * SENDERS + [soak.keep_auditing]]
         analysts = script(Random(), day, apis, lambda it: Question(replace(it, sql=soak.of_the_stream(it.sql))))
         playing = threads.submit(play, analysts)

@@ -1,6 +1,6 @@
 //! Bounds the memory in which a node builds its streams' files.
 //!
-//! A file is built whole in memory. A stream's partitions fill at one rate, so their merges all fall due together.
+//! A file is built whole in memory. A stream's partitions fill at one rate, so their merges often fall due together.
 //!
 //! Invariant: the merges that are under way on a node write no more than half its memory for streams, or are only one.
 

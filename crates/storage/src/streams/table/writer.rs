@@ -380,7 +380,9 @@ impl TableWriter {
             for block in 0..table.block_count() {
                 table.batches(block, &columns)?.try_for_each(|batch| buffer.write(&batch?))?;
             }
-            let part = merged(old, self.next_name("parquet"), self.full_bytes());
+            // A file that is nearly full is not worth writing, and sampling, once more.
+            let follows_full = self.manifest.parts[kind as usize][..range.start].iter().all(|part| part.is_full);
+            let part = merged(old, self.next_name("parquet"), self.full_bytes() / if follows_full { 2 } else { 1 });
             assert_eq!(buffer.rows, part.rows, "a merged file holds all the rows of its parts");
             TablePart { bytes: self.store_file(kind, &part.name, buffer)?, ..part }
         } else {
@@ -399,8 +401,9 @@ impl TableWriter {
         self.store_manifest()
     }
 
+    /// This differs among partitions, which fill at one rate. If all merged at once, the sample would lack all their files at once.
     fn full_bytes(&self) -> u64 {
-        self.stream.stores.files.full_bytes
+        self.stream.stores.files.full_bytes * (16 - u64::from(self.partition % 8)) / 16
     }
 
     fn next_name(&self, extension: &str) -> String {
