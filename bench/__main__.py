@@ -39,7 +39,7 @@ BENCHMARKS = {
     "calm": Benchmark("scale.calm", "a rush on 8 to 64 nodes that share four cores: its CPU, and its false alarms"),
     "overheads": Benchmark("scale.overheads", "what jobs cost beside their rows, on 24 one-thread nodes", SERVERS),
     "crowd": Benchmark("scale.crowd", "6,000 maps and 200 reducers on 200 local nodes, through a kill", SERVERS),
-    "etcd": Benchmark("scale.etcd_overload", "what 200 local nodes ask of etcd, and how it recovers", SERVERS),
+    "etcd": Benchmark("scale.etcd_overload", "what 150 local nodes ask of etcd, and how it recovers", SERVERS),
     "large-table": Benchmark("scale.large_table", "30 TB in a mock S3: its index, its plans, and one new file"),
     "stores": Benchmark("stores", "a slow object store, cold and warm, and a table of 200,000 files", SERVERS),
     "lakes": Benchmark("lakes", "a usable estimate on Delta Lake, on Iceberg, and on history with a live stream"),

@@ -140,10 +140,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
     add("--binary", type=Path, default=RELEASE_BUILD, help="the build to measure (default: this checkout's)")
-    add("--nodes", type=int, default=200, help="(default: 200)")
+    add("--nodes", type=int, default=150, help="(default: 150)")
     add("--batches", type=int, default=100, help="a second (default: 100)")
-    add("--cores", type=float, default=0.5, help="for each member (default: 0.5)")
-    add("--squeeze", type=float, default=0.05, help="its cores during the overload (default: 0.05)")
+    add("--cores", type=float, default=0.4, help="for each member (default: 0.4)")
+    add("--squeeze", type=float, default=0.03, help="its cores during the overload (default: 0.03)")
     add("--periods", type=int, default=4, help=f"of {ROW_S} s after the overload (default: 4)")
     options, sent = parser.parse_args(), streams.Sent()
     raise_open_file_limit()

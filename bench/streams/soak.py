@@ -120,7 +120,7 @@ class Soak(Run):
         return rows
 
 
-def report_analysts(day: Day, played: list[Played]) -> None:
+def report_analysts(day: Day, played: list[Played], filled_s: float) -> None:
     """An estimate's intervals are judged by the exact answer of its own job, where the analyst waited for that."""
     waits_s: dict[str, list[float]] = {"all": [], "in a rush": [], "at other times": []}
     bases, endings, held = Counter[str](), Counter[str](), Counter[bool]()
@@ -129,7 +129,8 @@ def report_analysts(day: Day, played: list[Played]) -> None:
         usable, last = next(filter(it.ask.truth.usable, events), None), (events or [{"type": "none"}])[-1]
         for name in ("all", "in a rush" if day.is_in_rush(it.ask) else "at other times"):
             waits_s[name].append(it.recording.wait_s(usable))
-        bases[usable.get("basis", "exact") if usable else "none"] += 1
+        if it.ask.at_s > filled_s:
+            bases[usable.get("basis", "exact") if usable else "none"] += 1
         endings[last.get("message", last["type"])] += 1
         if usable and usable.get("intervals") and last["type"] == "final":
             exact = {tuple(row[key] for key in keys): row for row in last["rows"]}
@@ -142,7 +143,8 @@ def report_analysts(day: Day, played: list[Played]) -> None:
         if waits
     ]
     print_table(["seconds until usable", "asks", "median", "p90", "p99", "slowest"], spread)
-    print(f"The first usable answers rested on: {dict(bases)}. The jobs' endings: {dict(endings)}")
+    print(f"The basis of the first usable answers, once the table had its full size: {dict(bases)}")
+    print(f"The jobs' endings: {dict(endings)}")
     print(f"Of {held.total():,} of their intervals, {held[True] / max(1, held.total()):.1%} held")
 
 
@@ -199,7 +201,7 @@ def main() -> None:
         print_table(["until s", "scans/s", "nodes' MiB: median", "most", "cores", "disk GB", "load"], resources)
         for run in runs:
             run.result()
-        report_analysts(day, playing.result()[0])
+        report_analysts(day, playing.result()[0], options.retention)
         soak.check_audits()
         soak.judge([soak.batches[number] for number in range(len(soak.batches))])
 
