@@ -11,6 +11,7 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import datetime
 from decimal import Decimal
@@ -31,6 +32,7 @@ from support.cluster import Cluster, running_cluster
 from support.events import Event, final
 from support.kafka import Kafka, running_kafka
 from support.processes import cpu_s, memory_bytes
+from support.windows import REQUEST_ERRORS
 from support.workload import Query
 
 SENDERS = 256
@@ -77,11 +79,21 @@ class Soak(Run):
         sql = f"SELECT scan_time, _timing, count(*) AS n, sum(charge) AS paid FROM {self.stream} GROUP BY ALL"
         while time.time() < self.ends_s:
             time.sleep(AUDIT_PERIOD_S)
-            rows = final(self.cluster.api.run(sql, blocking=True))["rows"]
+            rows = final(self.cluster.sql(sql, blocking=True))["rows"]
             assert all(row["n"] == BATCH for row in rows), "the table has a part of a batch, or one twice"
             times = [datetime.fromisoformat(row["scan_time"][:-1]) for row in rows]
             marked = {at for at, row in zip(times, rows, strict=True) if row["_timing"] != "on_time"}
             self.audits.append(Audit(time.time(), np.array(times), [row["paid"] for row in rows], marked))
+
+    def count_sampled_plans(self) -> None:
+        """An estimate's `basis` cannot tell: it is `blocks` whenever the table has a file that its sample lacks."""
+        plans, sql = Counter[bool](), f"SELECT depot, avg(charge) FROM {self.stream} GROUP BY depot"
+        while time.time() < self.ends_s:
+            time.sleep(1)
+            if time.time() > self.began_s + self.options.retention:
+                with suppress(*REQUEST_ERRORS):
+                    plans["for its sample" in self.cluster.api.json("POST", "/v1/explain", {"sql": sql})["text"]] += 1
+        print(f"Once the table had its full size, {plans[True]} of {plans.total()} plans began with its sample")
 
     def marked_times(self) -> set[datetime]:
         return super().marked_times().union(*(audit.marked for audit in self.audits))
@@ -123,14 +135,14 @@ class Soak(Run):
 def report_analysts(day: Day, played: list[Played], filled_s: float) -> None:
     """An estimate's intervals are judged by the exact answer of its own job, where the analyst waited for that."""
     waits_s: dict[str, list[float]] = {"all": [], "in a rush": [], "at other times": []}
-    bases, endings, held = Counter[str](), Counter[str](), Counter[bool]()
+    kinds, endings, held = Counter[str](), Counter[str](), Counter[bool]()
     for it in played:
         events, keys = it.recording.events, it.ask.truth.query.keys
         usable, last = next(filter(it.ask.truth.usable, events), None), (events or [{"type": "none"}])[-1]
         for name in ("all", "in a rush" if day.is_in_rush(it.ask) else "at other times"):
             waits_s[name].append(it.recording.wait_s(usable))
         if it.ask.at_s > filled_s:
-            bases[usable.get("basis", "exact") if usable else "none"] += 1
+            kinds[usable["type"] if usable else "none"] += 1
         endings[last.get("message", last["type"])] += 1
         if usable and usable.get("intervals") and last["type"] == "final":
             exact = {tuple(row[key] for key in keys): row for row in last["rows"]}
@@ -143,7 +155,7 @@ def report_analysts(day: Day, played: list[Played], filled_s: float) -> None:
         if waits
     ]
     print_table(["seconds until usable", "asks", "median", "p90", "p99", "slowest"], spread)
-    print(f"The basis of the first usable answers, once the table had its full size: {dict(bases)}")
+    print(f"The first usable answers, once the table had its full size: {dict(kinds)}")
     print(f"The jobs' endings: {dict(endings)}")
     print(f"Of {held.total():,} of their intervals, {held[True] / max(1, held.total()):.1%} held")
 
@@ -172,7 +184,7 @@ def parse_options() -> argparse.Namespace:
     add("--brokers", type=int, choices=(1, 3), default=1, help="three take about 3 GB more of disk (default: 1)")
     add("--partitions", type=int, default=8, help="of the log (default: 8)")
     add("--windows", type=int, nargs="+", default=[60, 1], help="a query for each length in seconds (default: 60 1)")
-    add("--retention", type=int, default=200, help="of the stream, in seconds (default: 200)")
+    add("--retention", type=int, default=120, help="of the stream, in seconds (default: 120)")
     add("--disk", type=float, default=8, help="the GB at which to stop early (default: 8)")
     return parser.parse_args()
 
@@ -188,13 +200,14 @@ def main() -> None:
         tempfile.TemporaryDirectory() as scratch,
         running_kafka(Path(scratch, "kafka"), "2g", warms_up=True, **brokers) as kafka,
         running_cluster(firstlight, Path(scratch), "etcd", kafka=kafka.addresses, **nodes) as cluster,
-        ThreadPoolExecutor(SENDERS + 2) as threads,
+        ThreadPoolExecutor(SENDERS + 3) as threads,
     ):
         scans = Scans(firstlight, Path(scratch, "sample"))
         cluster.add_table("depots", Path(scratch, "sample", "depots"))
         soak, apis = Soak(cluster, scans, options), [node.api for node in cluster.nodes]
         shorten_segments(kafka)
-        runs = [threads.submit(work) for work in [soak.keep_sending] * SENDERS + [soak.keep_auditing]]
+        works = [soak.keep_auditing, soak.count_sampled_plans, *[soak.keep_sending] * SENDERS]
+        runs = [threads.submit(work) for work in works]
         analysts = script(Random(), day, apis, lambda it: Question(replace(it, sql=soak.of_the_stream(it.sql))))
         playing = threads.submit(play, analysts)
         resources = soak.watch_resources(Path(scratch))
