@@ -10,12 +10,13 @@ import subprocess
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import datetime
 from decimal import Decimal
 from itertools import count
+from multiprocessing import get_context
 from pathlib import Path
 from random import Random
 
@@ -29,6 +30,7 @@ from bench.streams.live import Run
 from bench.streams.scans import BATCH, SLICES, Scans
 from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import Cluster, running_cluster
+from support.etcd import running_etcd
 from support.events import Event, final
 from support.kafka import Kafka, running_kafka
 from support.processes import cpu_s, memory_bytes
@@ -179,12 +181,12 @@ def parse_options() -> argparse.Namespace:
     add("--seconds", type=int, default=1200, help="for how long (default: 1,200)")
     add("--analysts", type=int, default=80, help="who each ask every 30 s on average (default: 80)")
     add("--rushes", type=int, default=4, help="how often they all ask at once (default: 4)")
-    add("--nodes", type=int, default=4, help="how many nodes share this machine (default: 4)")
-    add("--memory", default="4GiB", help="of each node (default: 4GiB)")
+    add("--nodes", type=int, default=8, help="how many nodes share this machine (default: 8)")
+    add("--memory", default="2GiB", help="of each node (default: 2GiB)")
     add("--brokers", type=int, choices=(1, 3), default=1, help="three take about 3 GB more of disk (default: 1)")
     add("--partitions", type=int, default=8, help="of the log (default: 8)")
     add("--windows", type=int, nargs="+", default=[60, 1], help="a query for each length in seconds (default: 60 1)")
-    add("--retention", type=int, default=120, help="of the stream, in seconds (default: 120)")
+    add("--retention", type=int, default=60, help="of the stream, in seconds (default: 60)")
     add("--disk", type=float, default=8, help="the GB at which to stop early (default: 8)")
     return parser.parse_args()
 
@@ -198,9 +200,12 @@ def main() -> None:
     nodes["node_options"] = ("--retention", "30s")
     with (
         tempfile.TemporaryDirectory() as scratch,
-        running_kafka(Path(scratch, "kafka"), "2g", warms_up=True, **brokers) as kafka,
-        running_cluster(firstlight, Path(scratch), "etcd", kafka=kafka.addresses, **nodes) as cluster,
-        ThreadPoolExecutor(SENDERS + 3) as threads,
+        running_kafka(Path(scratch, "kafka"), "2g", warms_up=True, own_sessions=True, **brokers) as kafka,
+        running_etcd(Path(scratch, "etcd"), own_sessions=True) as etcd,
+        running_cluster(firstlight, Path(scratch), etcd=etcd.endpoints, kafka=kafka.addresses, **nodes) as cluster,
+        ThreadPoolExecutor(SENDERS + 2) as threads,
+        # On a busy machine, the analysts must not use up the senders' share of it.
+        ProcessPoolExecutor(1, get_context("spawn"), os.setsid) as analysts_session,
     ):
         scans = Scans(firstlight, Path(scratch, "sample"))
         cluster.add_table("depots", Path(scratch, "sample", "depots"))
@@ -209,7 +214,7 @@ def main() -> None:
         works = [soak.keep_auditing, soak.count_sampled_plans, *[soak.keep_sending] * SENDERS]
         runs = [threads.submit(work) for work in works]
         analysts = script(Random(), day, apis, lambda it: Question(replace(it, sql=soak.of_the_stream(it.sql))))
-        playing = threads.submit(play, analysts)
+        playing = analysts_session.submit(play, analysts)
         resources = soak.watch_resources(Path(scratch))
         print_table(["until s", "scans/s", "nodes' MiB: median", "most", "cores", "disk GB", "load"], resources)
         for run in runs:

@@ -122,17 +122,18 @@ def running_kafka(
     size: int = 3,
     controllers: int = 3,
     more_properties: str = "",
+    own_sessions: bool = False,
 ) -> Iterator[Kafka]:
     """`warms_up` is for benchmarks: the brokers then take longer to start, and get faster.
 
     They are on loopback, unless there are three `hosts` of the fault test's network. The first brokers are also the
-    `controllers`.
+    `controllers`. `own_sessions` is as for `running_etcd`.
     """
     assert JARS.exists(), "there is no Kafka to test with: run `scripts/install-kafka`"
     ports = [f"{hosts[n % 3].address if hosts else '127.0.0.1'}:{port}" for n, port in enumerate(free_ports(9))]
     voters = ",".join(f"{number}@{address}" for number, address in enumerate(ports[6 : 6 + controllers]))
     java = ["java", f"-Xmx{heap}", *([] if warms_up else ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"])]
-    javas = [host.command(java) for host in hosts] or [java] * 3
+    javas = [host.command(java) for host in hosts] or [["setsid"] * own_sessions + java] * 3
     kafka = Kafka([Broker(folder / f"broker{n}", ports[n], ports[3 + n], javas[n]) for n in range(size)])
     cluster = base64.b64encode(uuid.uuid4().bytes, b"AB").decode().rstrip("=")
 
