@@ -131,6 +131,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 282 [Two builds in one cluster, and never in one job](282-rolling-upgrades.md)
 - 312 [A job that outlives its build has a successor](312-starting-a-job-again.md)
 - 313 [Retention counts only time that was seen to pass](313-retention-by-witnessed-time.md)
+- 314 [A million scans a second on one machine](314-a-million-scans-a-second.md)
 
 ## Stores and operations
 
