@@ -8,7 +8,6 @@ use firstlight_estimator::CensusDesign;
 use firstlight_model::{BlockId, Chunk, Plan};
 
 use super::census::CensusTaker;
-use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
 use super::top_k::TopK;
@@ -16,11 +15,12 @@ use super::units::{aggregate_chunk_with, needs_replicates};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
+use crate::operators::scan_filter::ScanFilter;
 use crate::operators::{Grouping, Pipeline, Sink};
 
 /// The map task's part of a single-stage query.
 pub(crate) struct Mapper {
-    reader: ScanReader,
+    pub reader: ScanReader,
     pipeline: Pipeline,
     /// For a query with a `LIMIT` and no aggregate, the top-k that is pushed down into each chunk.
     limit: Option<TopK>,
@@ -46,6 +46,7 @@ impl Mapper {
         let live = grouping.inputs(split.mapped_schema().fields().len());
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
         let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?
+            .with_key_filters(pipeline.key_filters(Vec::new()), &split.path)
             .assigning_units(needs_replicates(&grouping, pipeline.may_repeat_rows()));
         let census = CensusTaker::new(split, plan, &grouping.aggregation, &reader)?;
         Ok(Mapper {

@@ -9,7 +9,8 @@ use firstlight_compute::{
     Changes, Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill,
 };
 use firstlight_model::api::Column;
-use firstlight_model::{Chunk, Failure, Plan};
+use firstlight_model::{BlockId, Chunk, Failure, Plan};
+use firstlight_storage::tables::Table;
 
 use super::answers::AnswerBuilder;
 use super::caveats::Caveats;
@@ -73,6 +74,14 @@ impl Program for SampledProgram {
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
         self.mapper.fetch(chunk)
+    }
+
+    fn scanned_table(&self) -> Option<&Table> {
+        Some(&self.mapper.reader.table)
+    }
+
+    fn columns_read(&self, block: BlockId) -> Vec<usize> {
+        self.mapper.reader.columns_of(block)
     }
 
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {

@@ -78,6 +78,14 @@ impl Numbers {
         }
     }
 
+    pub fn slice(&self, first_row: usize, rows: usize) -> Numbers {
+        let offsets = match &self.offsets {
+            Offsets::Narrow(tiles) => Offsets::Narrow(tiles.slice(first_row, rows)),
+            Offsets::Wide(tiles) => Offsets::Wide(tiles.slice(first_row, rows)),
+        };
+        Numbers { frame: self.frame, offsets }
+    }
+
     /// Marks the rows whose integer is in `range`.
     pub fn within(&self, range: RangeInclusive<i64>) -> BooleanBuffer {
         let (base, step) = (i128::from(self.frame.base), i128::from(self.frame.step));
@@ -95,6 +103,7 @@ impl Numbers {
         match &self.offsets {
             Offsets::Narrow(tiles) if step == 1 => tiles.unpack(selection, move |offset| above_base(offset.into())),
             Offsets::Narrow(tiles) => tiles.unpack(selection, move |offset| above_base(step * u64::from(offset))),
+            Offsets::Wide(tiles) if step == 1 => tiles.unpack(selection, above_base),
             Offsets::Wide(tiles) => tiles.unpack(selection, move |offset| above_base(step * offset)),
         }
     }
