@@ -16,6 +16,13 @@ Issue 45's benchmark is `bench/streams/soak.py`. **It has not passed.**
 It stopped itself at its bound of 8 GB of disk, after 687 of 1,200 s. Memory was at half of the nodes' limit and still rising; whether that is caches filling or a leak is not known.
 It gave no delays and no verdict on the windows, because the analysts' process had died. The likely cause is that I emptied its Python environment by accident as the run began; `scripts/install-python` now refuses a link.
 
+**Short runs, with everything on eight shared cores** (one each). Every window and audit was right.
+
+| Offered | Taken | For | Windows' p99 | Usable answers' p99 |
+| --- | --- | --- | --- | --- |
+| 500,000 a second | all | 60 s | 1.3 s | 2.8 s |
+| 1,000,000 a second | 580,000 to 910,000 | 150 s | 65 s | 20 s (median 0.6) |
+
 **The drain against Flink misses: 1.46 times** Flink's records for each CPU-second (266,000 to 297,000 against 196,000 to 241,000; 12 million records, eight shared cores, load 100 to 140). Journal 55 had 2.2 on a quiet machine.
 This build is no slower than the released one (387,000 to 389,000 against 343,000 to 356,000, on 4 million records). The sequencer takes 55% of the CPU, librdkafka's broker thread 24% and the table's writer 13%.
 Its batch call was ruled out, since it moves the position past messages that it has not delivered. Nothing else was tried.
