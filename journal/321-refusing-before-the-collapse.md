@@ -26,3 +26,21 @@ And overdue answers had 35% on top of the refreshes' 15%, for as long as any was
 | No floor for overdue answers | A rush and a recovery need it for a few seconds. Not built. |
 | That floor is a loan of 2 s | Built. Under the 80 analysts' test the loan ran out, and about 20 of 84 jobs had a refresh of over 10 s. That was one run of a lightly optimised build on shared cores. |
 | **A loan of 10 s**, repaid by refreshes that take under 15% | Chosen. Continuous queries keep theirs. The refusal for refreshes moves to 12%, below the cap. |
+
+## Results
+
+The same benchmark ran for 120 s on a lightly optimised build, at a load average of 50 to 120. That build also had other changes to state, estimates and etcd, so the gain is not the policy's alone.
+The second column asked for four times the capacity, but a burst of other work made that look like 3.3 jobs a second, against 8.6. So it was about 1.5 times. Each is one run, and every answer was checked.
+
+| Times the capacity | 2 | About 1.5 |
+| --- | --- | --- |
+| Exact jobs finished in each minute, % of the calm rate | 80; 82 | not comparable |
+| Those who stop: median; p90; p99, s | 1.05; 17; 71 | 0.69; 12; 60 |
+| Offered; refused | 2,152; 1,081 | 1,634; 496 |
+| New questions 10 s later: median; slowest, s | 0.07; refused or unanswered | 0.12; 0.69 |
+| Jobs with a refresh over 10 s; the longest | 83; 31 | 31; 19 |
+| % of the time: openings; refreshes, with the overdue | 58; 19 | 54; 18 |
+
+**Throughput no longer collapses, but the p99 of 2 s is missed by far, and refreshes are still late.** Openings stay well above 40%, since 80 users may keep two jobs each.
+We infer that the slowest are costly openings that joined the queue after 20 s. To try: refuse a user's second job too while the oldest opening is several seconds old.
+Five minutes, a true four times, and `bench/busy_day.py` were not run.
