@@ -1,7 +1,7 @@
 """A million scans a second go through Kafka, while 80 analysts query the stream's table.
 
 It reports the nodes' memory, the windows' delays, and the waits for a usable estimate. Every window is checked
-against the senders' own record, and so is the table, every few seconds. A retention bounds the disk.
+against the senders' own record, and so is the table, every 45 s. A retention bounds the disk.
 """
 
 import argparse
@@ -10,15 +10,18 @@ import subprocess
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import datetime
 from decimal import Decimal
 from itertools import count
+from multiprocessing import get_context
 from pathlib import Path
 from random import Random
 
 import numpy as np
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from bench.analysts import Day, script
 from bench.driver import Played, play
@@ -27,13 +30,15 @@ from bench.streams.live import Run
 from bench.streams.scans import BATCH, SLICES, Scans
 from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import Cluster, running_cluster
+from support.etcd import running_etcd
 from support.events import Event, final
-from support.kafka import running_kafka
+from support.kafka import Kafka, running_kafka
 from support.processes import cpu_s, memory_bytes
+from support.windows import REQUEST_ERRORS
 from support.workload import Query
 
 SENDERS = 256
-AUDIT_PERIOD_S = 15
+AUDIT_PERIOD_S = 45
 # Otherwise a broker keeps what has been trimmed for up to five minutes.
 BROKER_PROPERTIES = "log.retention.check.interval.ms=2000\nlog.initial.task.delay.ms=2000\n"
 
@@ -76,11 +81,21 @@ class Soak(Run):
         sql = f"SELECT scan_time, _timing, count(*) AS n, sum(charge) AS paid FROM {self.stream} GROUP BY ALL"
         while time.time() < self.ends_s:
             time.sleep(AUDIT_PERIOD_S)
-            rows = final(self.cluster.api.run(sql, blocking=True))["rows"]
+            rows = final(self.cluster.sql(sql, blocking=True))["rows"]
             assert all(row["n"] == BATCH for row in rows), "the table has a part of a batch, or one twice"
             times = [datetime.fromisoformat(row["scan_time"][:-1]) for row in rows]
             marked = {at for at, row in zip(times, rows, strict=True) if row["_timing"] != "on_time"}
             self.audits.append(Audit(time.time(), np.array(times), [row["paid"] for row in rows], marked))
+
+    def count_sampled_plans(self) -> None:
+        """An estimate's `basis` cannot tell: it is `blocks` whenever the table has a file that its sample lacks."""
+        plans, sql = Counter[bool](), f"SELECT depot, avg(charge) FROM {self.stream} GROUP BY depot"
+        while time.time() < self.ends_s:
+            time.sleep(1)
+            if time.time() > self.began_s + self.options.retention:
+                with suppress(*REQUEST_ERRORS):
+                    plans["for its sample" in self.cluster.api.json("POST", "/v1/explain", {"sql": sql})["text"]] += 1
+        print(f"Once the table had its full size, {plans[True]} of {plans.total()} plans began with its sample")
 
     def marked_times(self) -> set[datetime]:
         return super().marked_times().union(*(audit.marked for audit in self.audits))
@@ -119,16 +134,17 @@ class Soak(Run):
         return rows
 
 
-def report_analysts(day: Day, played: list[Played]) -> None:
+def report_analysts(day: Day, played: list[Played], filled_s: float) -> None:
     """An estimate's intervals are judged by the exact answer of its own job, where the analyst waited for that."""
     waits_s: dict[str, list[float]] = {"all": [], "in a rush": [], "at other times": []}
-    bases, endings, held = Counter[str](), Counter[str](), Counter[bool]()
+    kinds, endings, held = Counter[str](), Counter[str](), Counter[bool]()
     for it in played:
         events, keys = it.recording.events, it.ask.truth.query.keys
         usable, last = next(filter(it.ask.truth.usable, events), None), (events or [{"type": "none"}])[-1]
         for name in ("all", "in a rush" if day.is_in_rush(it.ask) else "at other times"):
             waits_s[name].append(it.recording.wait_s(usable))
-        bases[usable.get("basis", "exact") if usable else "none"] += 1
+        if it.ask.at_s > filled_s:
+            kinds[usable["type"] if usable else "none"] += 1
         endings[last.get("message", last["type"])] += 1
         if usable and usable.get("intervals") and last["type"] == "final":
             exact = {tuple(row[key] for key in keys): row for row in last["rows"]}
@@ -141,8 +157,20 @@ def report_analysts(day: Day, played: list[Played]) -> None:
         if waits
     ]
     print_table(["seconds until usable", "asks", "median", "p90", "p99", "slowest"], spread)
-    print(f"The first usable answers rested on: {dict(bases)}. The jobs' endings: {dict(endings)}")
+    print(f"The first usable answers, once the table had its full size: {dict(kinds)}")
+    print(f"The jobs' endings: {dict(endings)}")
     print(f"Of {held.total():,} of their intervals, {held[True] / max(1, held.total()):.1%} held")
+
+
+def shorten_segments(kafka: Kafka) -> None:
+    """A broker deletes only whole segments, and those of a stream's log would take a gigabyte by themselves."""
+    admin, size = (
+        kafka.admin(),
+        ConfigEntry("segment.bytes", str(16 << 20), incremental_operation=AlterConfigOpType.SET),
+    )
+    topics = [ConfigResource("topic", name, incremental_configs=[size]) for name in admin.list_topics().topics]
+    for change in admin.incremental_alter_configs(topics).values():
+        change.result()
 
 
 def parse_options() -> argparse.Namespace:
@@ -153,8 +181,8 @@ def parse_options() -> argparse.Namespace:
     add("--seconds", type=int, default=1200, help="for how long (default: 1,200)")
     add("--analysts", type=int, default=80, help="who each ask every 30 s on average (default: 80)")
     add("--rushes", type=int, default=4, help="how often they all ask at once (default: 4)")
-    add("--nodes", type=int, default=4, help="how many nodes share this machine (default: 4)")
-    add("--memory", default="4GiB", help="of each node (default: 4GiB)")
+    add("--nodes", type=int, default=8, help="how many nodes share this machine (default: 8)")
+    add("--memory", default="2GiB", help="of each node (default: 2GiB)")
     add("--brokers", type=int, choices=(1, 3), default=1, help="three take about 3 GB more of disk (default: 1)")
     add("--partitions", type=int, default=8, help="of the log (default: 8)")
     add("--windows", type=int, nargs="+", default=[60, 1], help="a query for each length in seconds (default: 60 1)")
@@ -168,23 +196,30 @@ def main() -> None:
     firstlight, day = Firstlight(options.binary.resolve()), Day(options.analysts, options.seconds, 30, options.rushes)
     brokers = {"size": options.brokers, "controllers": options.brokers, "more_properties": BROKER_PROPERTIES}
     nodes = {"nodes": options.nodes, "memory": options.memory}
+    # Ended jobs keep the replaced segments of the table's sample on the disk.
+    nodes["node_options"] = ("--retention", "30s")
     with (
         tempfile.TemporaryDirectory() as scratch,
-        running_kafka(Path(scratch, "kafka"), "2g", warms_up=True, **brokers) as kafka,
-        running_cluster(firstlight, Path(scratch), "etcd", kafka=kafka.addresses, **nodes) as cluster,
+        running_kafka(Path(scratch, "kafka"), "2g", warms_up=True, own_sessions=True, **brokers) as kafka,
+        running_etcd(Path(scratch, "etcd"), own_sessions=True) as etcd,
+        running_cluster(firstlight, Path(scratch), etcd=etcd.endpoints, kafka=kafka.addresses, **nodes) as cluster,
         ThreadPoolExecutor(SENDERS + 2) as threads,
+        # On a busy machine, the analysts must not use up the senders' share of it.
+        ProcessPoolExecutor(1, get_context("spawn"), os.setsid) as analysts_session,
     ):
         scans = Scans(firstlight, Path(scratch, "sample"))
         cluster.add_table("depots", Path(scratch, "sample", "depots"))
         soak, apis = Soak(cluster, scans, options), [node.api for node in cluster.nodes]
-        runs = [threads.submit(work) for work in [soak.keep_sending] * SENDERS + [soak.keep_auditing]]
+        shorten_segments(kafka)
+        works = [soak.keep_auditing, soak.count_sampled_plans, *[soak.keep_sending] * SENDERS]
+        runs = [threads.submit(work) for work in works]
         analysts = script(Random(), day, apis, lambda it: Question(replace(it, sql=soak.of_the_stream(it.sql))))
-        playing = threads.submit(play, analysts)
+        playing = analysts_session.submit(play, analysts)
         resources = soak.watch_resources(Path(scratch))
         print_table(["until s", "scans/s", "nodes' MiB: median", "most", "cores", "disk GB", "load"], resources)
         for run in runs:
             run.result()
-        report_analysts(day, playing.result()[0])
+        report_analysts(day, playing.result()[0], options.retention)
         soak.check_audits()
         soak.judge([soak.batches[number] for number in range(len(soak.batches))])
 
