@@ -34,6 +34,29 @@ Such estimates are rough, so each mechanism is built to survive a wrong one:
 
 Broadcasting whatever is *expected* to be small was the first plan. It turns a bad guess into a failed query, and so became the key list.
 
+## Measured
+
+Scale 5, on an otherwise idle machine that ran two suites at once. Each had 12 cores, for two nodes and DuckDB 2.0 by turns. The faster of two runs counts, and
+the whole was done three times. Every answer was right. The old build was not run there: an earlier measurement, beside DuckDB 1.5.5, gave it 2.57 over both suites.
+
+| Over DuckDB's, geometric mean | Time | CPU | The worst times |
+| --- | --- | --- | --- |
+| TPC-H | 1.03, 0.97, 1.02 | 0.86, 0.83, 0.85 | Q3 and Q18, up to 2.9 |
+| TPC-DS | 1.03, 1.03, 1.07 | 0.77, 0.80, 0.80 | Q67 7.1 to 13.0, Q72 6.5 to 8.6, Q22 5.7 to 6.5, Q97 4.3 to 5.2 |
+
+**The goal of no query over 4 times is missed by those four.** With one mechanism switched off at a time, in one run of TPC-H:
+
+| Without | Time | CPU | It shows most in |
+| --- | --- | --- | --- |
+| nothing | 0.97 | 0.83 | |
+| semi joins and key lists | 1.16 | 1.08 | Q21, Q17 |
+| keys that filter scans | 1.05 | 0.95 | Q21, Q9 |
+| ordering | 1.05 | 0.91 | Q5, at 3.7 |
+| [helping threads](361-threads-that-help.md) | 1.05 | 0.81 | Q2 |
+| our join in small plans, with DataFusion's in its place | 1.03 | 0.84 | Q9, Q11 |
+
+The last gap is no more than that between runs. Ours stays since maps need it anyway, and DataFusion's still runs full joins and those with no keys.
+
 ## Wrong guesses
 
 - **The textbook formula on a calendar.** `d_year = 2001` keeps 1/200 of `date_dim`, but a fifth of the sales. The smaller domain now counts.
@@ -52,4 +75,6 @@ fuzzer counted each crash as a refusal, of which it allows 8%. It now counts a c
 - Maps cannot wait for a stage, so the sampled table is shuffled whole against any other large table, however few rows that leaves (TPC-H Q18,
   TPC-DS Q54). Not sampling it would be quicker, and would lose every estimate.
 - Grouping by a join's key before the join would spare Q22 and Q67 their strings, but an aggregate of aggregates has no intervals.
+- Q72 takes 22 to 28 times DuckDB's CPU at scale 5, where both its fact tables are large. It took 16 before the rule on text keys and the last changes to the
+  estimates, so one of those may have worsened its plan. Neither that nor Q97 has been profiled.
 - The single-stage and the multi-stage planner share these rewrites, but are still two.
