@@ -75,6 +75,8 @@ fuzzer counted each crash as a refusal, of which it allows 8%. It now counts a c
 - Maps cannot wait for a stage, so the sampled table is shuffled whole against any other large table, however few rows that leaves (TPC-H Q18,
   TPC-DS Q54). Not sampling it would be quicker, and would lose every estimate.
 - Grouping by a join's key before the join would spare Q22 and Q67 their strings, but an aggregate of aggregates has no intervals.
-- Q72 takes 22 to 28 times DuckDB's CPU at scale 5, where both its fact tables are large. It took 16 before the rule on text keys and the last changes to the
-  estimates, so one of those may have worsened its plan. Neither that nor Q97 has been profiled.
+- Q72's plan joins each row of inventory to the seven days of its week, and only then shuffles it. That takes 22 to 28 times DuckDB's CPU, where an earlier
+  version of the estimates took 16. A join that multiplies rows should not be trusted before a shuffle.
+- Q67 and Q97 stay in one stage at scale 5, since their groups are judged to be few. So the coordinator alone ranks them, or runs their full join. The
+  choice of stages rests on two sampled blocks, and does not yet consult these estimates.
 - The single-stage and the multi-stage planner share these rewrites, but are still two.

@@ -13,7 +13,7 @@ columns, and then through DataFusion's operator, which keeps a state for each pa
 
 The first four together gave 0.6 to 1.1 times DuckDB's CPU on the same data, in one run on a busy machine.
 
-The last did not mend Q67, which still takes 7 to 13 times DuckDB's time for 2.4 to 4.1 times its CPU, so most of it runs on few threads.
+The last did not mend Q67, which still takes 7 to 13 times DuckDB's time for 2.4 to 4.1 times its CPU. At scale 5 its window is left to the coordinator, and has no shuffle.
 
 **The races,** on 30 million scans and 12 idle cores, with all else equal. Over all six window queries, ours took 0.72 times DuckDB's CPU, and at most 0.9.
 
