@@ -59,6 +59,16 @@ pub(super) fn binary_of_short(
     Ok(Arc::new(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls)))
 }
 
+/// The first [`SHORT_BYTES`] of `bytes`, with zeros for any that it lacks.
+#[inline(always)]
+pub(super) fn first_short_bytes(bytes: &[u8]) -> [u8; SHORT_BYTES] {
+    #[cold]
+    fn padded(bytes: &[u8]) -> [u8; SHORT_BYTES] {
+        std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0))
+    }
+    bytes.first_chunk().copied().unwrap_or_else(|| padded(bytes))
+}
+
 /// Given the `ends` of the rows that have items, and zero for the others, has each of those end where it starts.
 pub(super) fn close_empty_rows(ends: &mut [usize]) {
     let mut reached = 0;

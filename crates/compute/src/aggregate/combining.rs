@@ -50,10 +50,10 @@ impl Aggregation {
     /// Whether rows can be taken out of the state again: it has only counts and sums, and counts each group's rows.
     pub fn can_subtract(&self) -> bool {
         let is_additive = |state: &State| matches!(state, State::Count(_) | State::Sum(_));
-        !self.observable && !self.measures().is_empty() && self.layout.states.iter().all(is_additive)
+        !self.measures().is_empty() && self.layout.states.iter().all(is_additive)
     }
 
-    /// The state of the rows of `pages` less those of `removed`, which must be among them. `None` unless this
+    /// The state of the rows of `pages` less those of `removed`, which must be among them, and not observed. `None` unless this
     /// [`can_subtract`](Self::can_subtract), and all the sums that are removed are finite.
     pub fn subtract(&self, mut pages: Vec<Page>, removed: &[Page]) -> Result<Option<Page>> {
         let removed = self.combine(removed)?;
@@ -61,7 +61,9 @@ impl Aggregation {
         let Some(negated) = negated.collect::<Option<Vec<_>>>().filter(|_| self.can_subtract()) else {
             return Ok(None);
         };
-        pages.push(self.page([&removed.batch().columns()[..=self.keys.len()], &negated].concat())?);
+        let mut columns = removed.batch().columns().to_vec();
+        columns[1 + self.keys.len()..][..negated.len()].clone_from_slice(&negated);
+        pages.push(self.page(columns)?);
         self.without_empty_groups(self.combine(&pages)?).map(Some)
     }
 

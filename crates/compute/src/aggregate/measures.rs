@@ -66,6 +66,7 @@ impl Formula {
 
     /// The value, in floating point, given each measure's total. There is none if no row counts toward it, or if it is a
     /// variance that is lost in the rounding of its sums.
+    #[inline(always)]
     pub fn value(self, total: impl Fn(usize) -> f64) -> Option<f64> {
         const LEAST_RELATIVE_VARIANCE: f64 = 1e-11;
         let covariance = |count: usize, [x, y]: [usize; 2], products: usize, sample: bool| {
@@ -141,6 +142,7 @@ impl<'a> Observations<'a> {
     }
 
     /// The observations of one row of the page, in order of block.
+    #[inline]
     pub fn of(&self, row: usize) -> impl ExactSizeIterator<Item = Observation<'a>> + Clone + use<'a> {
         self.numbers[self.offsets[row] as usize..self.offsets[row + 1] as usize]
             .chunks_exact(self.width)

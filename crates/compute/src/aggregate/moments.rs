@@ -57,11 +57,13 @@ pub(super) fn is_of_single_rows(number: BlockId) -> bool {
 }
 
 /// Whether an observation with this number is of a random group in one of the first so many `levels`.
+#[inline]
 pub fn is_replicate_in(number: BlockId, levels: Level) -> bool {
     replicate_of(number).is_some_and(|(level, _)| is_level_totals(level, levels))
 }
 
 /// If an observation with this number is of a random group, the number of its level's totals, and the group's place.
+#[inline]
 pub(super) fn replicate_of(number: BlockId) -> Option<(BlockId, usize)> {
     let part = number.checked_sub(FIRST_LEVEL_NUMBER)? % PARTS_PER_LEVEL;
     Some((number - part, part.checked_sub(FIRST_REPLICATE_PART)? as usize % REPLICATES))
@@ -69,20 +71,22 @@ pub(super) fn replicate_of(number: BlockId) -> Option<(BlockId, usize)> {
 
 /// How many independently drawn rows one group's observations hold of the first so many `levels`.
 pub fn independent_rows<'a>(observations: impl Iterator<Item = Observation<'a>>, levels: Level) -> f64 {
+    // Most groups have no random groups, and must not pay for clearing their counts.
     let (mut rows, mut counts) = (0.0, None);
     for Observation { block: number, measures } in observations {
         match replicate_of(number) {
             Some((level, place)) if is_level_totals(level, levels) => {
-                counts.get_or_insert([0.0; REPLICATES])[place] += measures[0];
+                counts.get_or_insert_with(|| Box::new([0.0; REPLICATES]))[place] += measures[0];
             }
             None if is_level_totals(number, levels) => rows += measures[0],
             _ => {}
         }
     }
-    rows / counts.as_ref().map_or(1.0, replicates::cluster_size)
+    rows / counts.as_deref().map_or(1.0, replicates::cluster_size)
 }
 
 /// The number under which a level's totals are observed.
+#[inline]
 pub fn level_number(level: Level) -> BlockId {
     FIRST_LEVEL_NUMBER + BlockId::from(level) * PARTS_PER_LEVEL
 }
@@ -93,6 +97,7 @@ pub(super) fn is_level_number(number: BlockId) -> bool {
 }
 
 /// Whether an observation with this number holds the totals of one of the first so many `levels`.
+#[inline]
 pub fn is_level_totals(number: BlockId, levels: Level) -> bool {
     (FIRST_LEVEL_NUMBER..level_number(levels)).contains(&number) && number.is_multiple_of(PARTS_PER_LEVEL)
 }

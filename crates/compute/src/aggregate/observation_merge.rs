@@ -57,6 +57,7 @@ pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment, measures: usiz
 }
 
 /// Appends the group of each observation of a page, whose rows have these `offsets` and `targets`.
+#[inline(always)]
 pub(super) fn append_groups(groups: &mut Vec<u32>, offsets: &[i32], targets: &[u32], width: u32) {
     let (first, place_of) = (groups.len(), |offset: i32| ((offset - offsets[0]) as u32 / width) as usize);
     let count = place_of(offsets[targets.len()]);

@@ -27,7 +27,8 @@ use super::encoding::cast;
 use super::error::failure;
 use super::moments::{READ_WHOLE, RETIRED, is_level_totals, level_number, replicate_of};
 use super::observation_merge::{append_groups, rank_cells};
-use super::state::{GroupedRows, State};
+use super::scatter::sum_by_group;
+use super::state::{Addends, GroupedRows, State};
 use super::{Aggregation, Observe, radix};
 use crate::error::Result;
 use crate::page::Page;
@@ -84,7 +85,10 @@ impl Aggregation {
             _ => return Ok(None),
         };
         let is_scalar = |state: &State| matches!(state, State::Count(_) | State::Sum(_) | State::Extreme { .. });
-        let is_fixed = |data_type: &DataType| data_type.is_primitive() || *data_type == DataType::Boolean;
+        let is_fixed = |data_type: &DataType| {
+            data_type.is_numeric()
+                || matches!(data_type, DataType::Boolean | DataType::Date32 | DataType::Timestamp(..))
+        };
         let can_list = self.layout.states.iter().all(is_scalar) && self.layout.argument_types.iter().all(is_fixed);
         if !(self.observable && can_list && self.is_worth_listing(rows, rows.groups)?) {
             return Ok(None);
@@ -164,7 +168,7 @@ impl Aggregation {
     fn observe_units(&self, rows: &GroupedRows, units: &[BlockId]) -> Result<ArrayRef> {
         let (cell_of_row, one_of_each_cell) = rank_cells(&rows.group_of_row, units, rows.groups);
         let (cells, states) = (rows.regrouped(cell_of_row, one_of_each_cell.len()), self.layout.measured_states());
-        let totals = states.iter().map(|state| Ok(state.totals(&state.accumulate(&cells)?))).collect::<Result<_>>()?;
+        let totals = states.iter().map(|state| totals_of(state, &cells)).collect::<Result<_>>()?;
         // A level's own number stands for its totals and its moments. Any other unit has only totals.
         let has_moments = |unit: BlockId| is_level_totals(unit, Level::MAX);
         let parts = match one_of_each_cell.iter().any(|&row| has_moments(units[row as usize])) {
@@ -195,6 +199,18 @@ impl Aggregation {
         close_empty_rows(&mut ends);
         list_of(&ends, Arc::new(Float64Array::from(numbers)))
     }
+}
+
+/// Each cell's total of one measure. Observations are added up as doubles anyway, so a sum need not be exact here.
+fn totals_of(state: &State, cells: &GroupedRows) -> Result<Vec<f64>> {
+    if !matches!(state, State::Sum(_)) {
+        return Ok(state.totals(&state.accumulate(cells)?));
+    }
+    // A sparse page has no dictionaries.
+    let Addends { routes, values, .. } = state.addends(cells);
+    let mut totals = sum_by_group(&routes, &values, cells.groups + 1, |value| value, |a, b| a + b);
+    totals.pop();
+    Ok(totals)
 }
 
 /// How many pairs of a group and a level `rows` have.

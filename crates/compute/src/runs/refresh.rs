@@ -29,9 +29,10 @@ const STATE_PER_CHANGE_MIN: u64 = 4;
 /// How many hashes a search compares at once.
 const SEARCH_LANES: usize = 16;
 
-/// Whether looking up the keys that were `added` costs less than reading all of the `old` state.
-pub fn is_small_change(old: &Snapshot, added: &Snapshot) -> bool {
-    STATE_PER_CHANGE_MIN * added.rows() < old.rows() && STATE_PER_CHANGE_MIN * added.bytes() < old.bytes()
+/// Whether looking up the keys that were `added`, and so many `watched` ones, costs less than reading all the `old` state.
+pub fn is_small_change(old: &Snapshot, added: &Snapshot, watched: usize) -> bool {
+    STATE_PER_CHANGE_MIN * (added.rows() + watched as u64) < old.rows()
+        && STATE_PER_CHANGE_MIN * added.bytes() < old.bytes()
 }
 
 /// Some state, and a little that is added to it.

@@ -44,7 +44,8 @@ impl LastResults {
         let added = RunSet::new(run_store, Purpose::Reducing);
         slices.iter().try_for_each(|slice| added.absorb(&slice.snapshot()))?;
         let (old, added) = (snapshot_of(old, &last.result.coverage.cut.label())?, added.snapshot());
-        let is_worthwhile = old.bytes() > run_store.page_bytes() && is_small_change(&old, &added);
+        let watched = last.result.watched.as_ref().map_or(0, Vec::len);
+        let is_worthwhile = old.bytes() > run_store.page_bytes() && is_small_change(&old, &added, watched);
         Ok(is_worthwhile.then_some(SmallChange { earlier: last.result, old, added }))
     }
 }

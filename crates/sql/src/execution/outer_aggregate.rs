@@ -76,25 +76,48 @@ impl OuterAggregate {
         bytes.map_err(|error| Failure::Permanent(format!("could not encode an answer: {error}")))
     }
 
+    /// Whether a partition's state can be [`changed`](Self::changed).
+    pub(super) fn can_follow(&self) -> bool {
+        !self.needs_partial_keys() || self.grouping.aggregation.can_subtract()
+    }
+
+    /// The state of an `earlier` partial result, once some keys give the `new` state in place of the `removed`. All the heavy
+    /// hitters must be among those keys. `None` if a whole key has changed, or a sum cannot be taken back.
+    pub(super) fn changed(
+        &self,
+        earlier: &Bytes,
+        removed: OuterState<Vec<Page>>,
+        mut new: OuterState<Vec<Page>>,
+    ) -> Result<Option<OuterState<Vec<Page>>>> {
+        let (aggregation, old) = (&self.grouping.aggregation, decode(earlier)?);
+        let unobserved = |pages: &[Page]| aggregation.retain_observations(&aggregation.combine(pages)?, |_| false);
+        if unobserved(&removed.whole)? != unobserved(&new.whole)? {
+            return Ok(None);
+        }
+        if self.needs_partial_keys() {
+            new.partial.push(self.merged([&old.partial])?);
+            let Some(partial) = aggregation.subtract(new.partial, &removed.partial)? else { return Ok(None) };
+            new.partial = vec![partial];
+        }
+        Ok(Some(OuterState { whole: vec![self.merged([&old.whole])?], ..new }))
+    }
+
+    fn merged<'a>(&self, states: impl IntoIterator<Item = &'a CandidateRows>) -> Result<Page> {
+        let (aggregation, mut pages) = (&self.grouping.aggregation, Vec::new());
+        for rows in states.into_iter().filter_map(|state| state.rows().transpose()) {
+            pages.push(Page::new(RecordBatch::try_new(aggregation.schema().clone(), rows?.columns)?));
+        }
+        Ok(aggregation.combine(&pages)?)
+    }
+
     /// The answer from every partition's partial result.
     pub(super) fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer, Failure> {
-        let decode = |bytes: &Bytes| {
-            let outcome = postcard::from_bytes::<Result<_, String>>(bytes);
-            let damaged = |error| Failure::Transient(format!("a reducer's answer is damaged: {error}"));
-            outcome.map_err(damaged)?.map_err(Failure::Permanent)
-        };
         Ok(self.answer(&partitions.iter().map(decode).collect::<Result<Vec<_>, _>>()?, coverage)?)
     }
 
     fn answer(&self, partitions: &[OuterState<CandidateRows>], coverage: &Coverage) -> Result<ProgramAnswer> {
         let aggregation = &self.grouping.aggregation;
-        let merged = |kind: fn(&OuterState<CandidateRows>) -> &CandidateRows| -> Result<Page> {
-            let mut pages = Vec::new();
-            for rows in partitions.iter().filter_map(|state| kind(state).rows().transpose()) {
-                pages.push(Page::new(RecordBatch::try_new(aggregation.schema().clone(), rows?.columns)?));
-            }
-            Ok(aggregation.combine(&pages)?)
-        };
+        let merged = |kind: fn(&OuterState<CandidateRows>) -> &CandidateRows| self.merged(partitions.iter().map(kind));
         let answer_from = |state: Page| {
             let pages = Box::new((state.rows() > 0).then_some(Ok(state)).into_iter());
             self.answers.finish(&self.grouping, &[self.answers.reduce(&self.grouping, pages, coverage)?], coverage)
@@ -113,4 +136,10 @@ impl OuterAggregate {
         }
         Ok(answer)
     }
+}
+
+fn decode(bytes: &Bytes) -> Result<OuterState<CandidateRows>, Failure> {
+    let outcome = postcard::from_bytes::<Result<_, String>>(bytes);
+    let damaged = |error| Failure::Transient(format!("a reducer's answer is damaged: {error}"));
+    outcome.map_err(damaged)?.map_err(Failure::Permanent)
 }

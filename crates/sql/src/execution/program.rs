@@ -86,15 +86,16 @@ impl Program for SampledProgram {
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
         let state = self.aggregated(state);
         match self.whole_keys.as_ref().filter(|_| !coverage.complete) {
-            Some(whole_keys) => whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage),
+            Some(whole_keys) => Ok(whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage)?.bytes),
             None => self.answers.reduce(&self.mapper.grouping, state, coverage),
         }
     }
 
     fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<EarlyResult> {
+        let state = self.aggregated(state);
         match &self.whole_keys {
-            Some(_) => Ok(EarlyResult::alone(self.reduce(state, coverage)?, coverage)),
-            None => self.answers.reduce_early(&self.mapper.grouping, self.aggregated(state), coverage),
+            Some(whole_keys) => whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage),
+            None => self.answers.reduce_early(&self.mapper.grouping, state, coverage),
         }
     }
 
@@ -105,7 +106,10 @@ impl Program for SampledProgram {
         coverage: &Coverage,
     ) -> firstlight_compute::Result<Option<EarlyResult>> {
         let changes = Changes { before: self.aggregated(changes.before), after: self.aggregated(changes.after) };
-        self.answers.reduce_changes(&self.mapper.grouping, earlier, changes, coverage)
+        match &self.whole_keys {
+            Some(whole_keys) => whole_keys.reduce_changes(&self.mapper.grouping, earlier, changes, coverage),
+            None => self.answers.reduce_changes(&self.mapper.grouping, earlier, changes, coverage),
+        }
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {

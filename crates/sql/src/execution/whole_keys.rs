@@ -13,7 +13,7 @@ use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
 use arrow::compute::filter_record_batch;
 use bytes::Bytes;
 use firstlight_compute::aggregate::{READ_WHOLE, replicate_number};
-use firstlight_compute::{Coverage, Page, Pages, ProgramAnswer};
+use firstlight_compute::{Changes, Coverage, EarlyResult, Page, Pages, ProgramAnswer};
 use firstlight_estimator::{BlockStatistics, Estimator, KeyDesign};
 use firstlight_model::api::Column;
 use firstlight_model::{BlockId, Failure, Level, Plan, Scan};
@@ -71,13 +71,13 @@ impl WholeKeys {
         Ok(Some(WholeKeys { design: sample.design().clone(), scan: plan.scan.clone(), nested }))
     }
 
-    /// Like [`AnswerBuilder::reduce`], at an incomplete cut. `answers` and `grouping` are those of the exact answer.
+    /// Like [`AnswerBuilder::reduce_early`]. `answers` and `grouping` are those of the exact answer.
     pub(super) fn reduce(
         &self,
         (answers, grouping): (&AnswerBuilder, &Grouping),
         state: Pages<'_>,
         coverage: &Coverage,
-    ) -> firstlight_compute::Result<Bytes> {
+    ) -> firstlight_compute::Result<EarlyResult> {
         let levels = self.scan.whole_levels(&coverage.cut);
         let Some(nested) = &self.nested else {
             let number = |holding| match holding {
@@ -87,10 +87,35 @@ impl WholeKeys {
             };
             let numbers = |keys: &ArrayRef| Ok(holdings(&self.design, keys, levels)?.into_iter().map(number).collect());
             let observed = state.map(|page| grouping.aggregation.observe_keys(page?, numbers));
-            return answers.reduce(grouping, Box::new(observed), coverage);
+            return Ok(EarlyResult::alone(answers.reduce(grouping, Box::new(observed), coverage)?, coverage));
         };
         let holdings = |keys: &ArrayRef| holdings(&self.design, keys, levels);
-        nested.outer.encode(nested.reduce(grouping, state, coverage, holdings), coverage)
+        let mut heavy = Vec::new();
+        let outcome = nested.reduce(grouping, state, coverage, holdings, &mut heavy);
+        let watched = outcome.is_ok().then_some(heavy).filter(|_| nested.outer.can_follow());
+        Ok(EarlyResult { bytes: nested.outer.encode(outcome, coverage)?, coverage: coverage.clone(), watched })
+    }
+
+    /// Like [`AnswerBuilder::reduce_changes`]. Until another level is whole, only heavy hitters and partial keys change.
+    pub(super) fn reduce_changes(
+        &self,
+        grouping: &Grouping,
+        earlier: &EarlyResult,
+        Changes { before, after }: Changes<'_>,
+        coverage: &Coverage,
+    ) -> firstlight_compute::Result<Option<EarlyResult>> {
+        let is_alike = |nested: &&InnerGroups| nested.estimator.scales_alike(&earlier.coverage, coverage);
+        let Some(nested) = self.nested.as_ref().filter(is_alike) else { return Ok(None) };
+        let levels = self.scan.whole_levels(&coverage.cut);
+        let (holdings, mut heavy) = (|keys: &ArrayRef| holdings(&self.design, keys, levels), Vec::new());
+        let removed = nested.reduce(grouping, before, coverage, holdings, &mut Vec::new());
+        // The whole pass will meet any failure too, and knows what to make of it.
+        let (Ok(removed), Ok(new)) = (removed, nested.reduce(grouping, after, coverage, holdings, &mut heavy)) else {
+            return Ok(None);
+        };
+        let Some(state) = nested.outer.changed(&earlier.bytes, removed, new)? else { return Ok(None) };
+        let bytes = nested.outer.encode(Ok(state), coverage)?;
+        Ok(Some(EarlyResult { bytes, coverage: coverage.clone(), watched: Some(heavy) }))
     }
 
     /// Like [`AnswerBuilder::finish`], for what [`WholeKeys::reduce`] gave.
@@ -143,12 +168,14 @@ impl InnerGroups {
         })
     }
 
+    /// Also appends the hashes of the heavy hitters' groups to `heavy_hashes`.
     fn reduce(
         &self,
         inner: &Grouping,
         state: Pages<'_>,
         coverage: &Coverage,
         holdings: impl Fn(&ArrayRef) -> firstlight_compute::Result<Vec<Holding>>,
+        heavy_hashes: &mut Vec<u32>,
     ) -> Result<OuterState<Vec<Page>>> {
         let sample = self.estimator.at(coverage)?;
         let mut pages = OuterState::<Vec<Page>>::default();
@@ -166,6 +193,7 @@ impl InnerGroups {
             self.fold(&mut pages.whole, carrying(whole, UInt32Array::from_iter_values(units)))?;
 
             let heavy = Page::new(filter_record_batch(page.batch(), &mask(|it| *it == Holding::Heavy))?);
+            heavy_hashes.extend(heavy.hashes());
             let (keys, values) = sample.evaluate(&inner.aggregation, &heavy)?;
             let scaled = RowBatch::new([keys, values].concat(), heavy.rows());
             self.fold(&mut pages.heavy, as_read_whole(scaled))?;

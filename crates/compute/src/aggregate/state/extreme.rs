@@ -10,7 +10,7 @@ use arrow::datatypes::{ArrowNativeTypeOp, DataType, Int32Type, Int64Type};
 
 use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
-use crate::aggregate::arrays::{SHORT_BYTES, binary_of_short, binary_of_values};
+use crate::aggregate::arrays::{SHORT_BYTES, binary_of_short, binary_of_values, first_short_bytes};
 use crate::aggregate::column::for_each_null;
 use crate::error::Result;
 
@@ -72,19 +72,13 @@ fn merge_short_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignm
         let bytes = strings.value_data();
         // The string, then zeros, and last its length: a number that is ordered as the string is.
         let pack = |(&start, length): (&i32, i32)| {
-            let rest = &bytes[start as usize..];
-            let head = rest.first_chunk().map_or_else(|| padded(rest), |&head| u128::from_be_bytes(head));
+            let head = u128::from_be_bytes(first_short_bytes(&bytes[start as usize..]));
             (head & masks[length as usize % SHORT_BYTES] | u128::from(length as u8)) as i128 ^ i128::MIN
         };
         extremes.offer(targets, strings.value_offsets().iter().zip(lengths(strings)).map(pack), column.nulls());
     }
     let (words, nulls) = extremes.finish();
     binary_of_short(words.iter().map(|&word| ((word ^ i128::MIN).to_be_bytes(), usize::from(word as u8))), nulls)
-}
-
-#[cold]
-fn padded(bytes: &[u8]) -> u128 {
-    u128::from_be_bytes(std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0)))
 }
 
 fn has_nulls(columns: &[&ArrayRef]) -> bool {

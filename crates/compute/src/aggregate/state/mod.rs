@@ -15,6 +15,7 @@ mod sum;
 mod terms;
 mod union;
 pub(super) mod values;
+mod word_sums;
 
 use std::borrow::Cow;
 

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray};
 
+use super::word_sums;
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::binary_of;
 use crate::aggregate::exact::{DIGIT_BITS, ExactNumber};
@@ -27,6 +28,9 @@ pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment) -> Option<Resu
         end = end.max(places.end);
     }
     let places = Some(lowest.min(end)..end).filter(|places| places.len() < PLACES_MAX)?;
+    if let Some(merged) = word_sums::merge(columns, alignment, places.clone()) {
+        return Some(Ok(merged));
+    }
     // The padding lets every group's cells be read as a whole array.
     let mut cells = vec![0; alignment.groups() * places.len() + PLACES_MAX];
     for (column, targets) in alignment.targets_of(columns) {
@@ -44,6 +48,14 @@ fn sums_of(column: &ArrayRef) -> impl Iterator<Item = ExactNumber<'_>> {
     offsets.windows(2).map(|span| ExactNumber(&bytes[span[0] as usize..span[1] as usize]))
 }
 
+/// The number that the first `width` of `cells` make, of which there are five at most, if it has under 128 bits.
+#[inline(always)]
+fn word_of(cells: [i64; PLACES_MAX], width: usize) -> Option<i128> {
+    let cell = |place: usize| if place < width { i128::from(cells[place]) } else { 0 };
+    let high = i64::try_from(cell(2) + (cell(3) << DIGIT_BITS) + (cell(4) << (2 * DIGIT_BITS))).ok()?;
+    (i128::from(high) << (2 * DIGIT_BITS)).checked_add(cell(0) + (cell(1) << DIGIT_BITS))
+}
+
 /// The column for so many `groups`, each of which starts with a cell for each of `places`. The cells are not yet carried,
 /// and their magnitudes are under 2⁶².
 pub(super) fn encode(
@@ -53,6 +65,10 @@ pub(super) fn encode(
 ) -> Result<ArrayRef> {
     let width = places.len();
     assert!(width < PLACES_MAX);
+    let as_words = || word_sums::encode(places.start, groups, |group| word_of(cells_of(group), width));
+    if let Some(encoded) = (width <= word_sums::PLACES_MAX + 1).then(as_words).flatten() {
+        return Ok(encoded);
+    }
     let mut bytes = vec![0; groups * (1 + (width + 1) * DIGIT_BYTES)];
     let (mut ends, mut end) = (Vec::with_capacity(groups), 0);
     let mut digits = [0; 2 * PLACES_MAX];

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use arrow::array::{AsArray, Int64Array, StringArray};
+use arrow::array::{AsArray, Float64Array, Int64Array, StringArray};
 use arrow::datatypes::DataType::{Int64, Utf8};
 use arrow::datatypes::Int64Type;
 use rand::prelude::*;
@@ -58,6 +58,27 @@ fn a_chunk_that_is_grouped_in_steps_gives_the_same_page() {
         grouper.finish(None).unwrap()
     });
     assert!(at_once.rows() == 1_200_000 && in_steps == at_once);
+}
+
+#[test]
+fn float_sums_have_the_same_bytes_on_either_side_of_128_bits() {
+    let mut random = StdRng::seed_from_u64(3);
+    let aggregation =
+        Aggregation::new(&[Int64], &[call(Function::Sum, &DataType::Float64, &DataType::Float64)]).unwrap();
+    for (least, span) in (-40..0).flat_map(|least| [0, 30, 42, 55, 68, 70, 72, 74].map(|span| (least, span))) {
+        let keys = Vec::from_iter((0..100).map(|row| row % 7));
+        let mut value = |key: i64| {
+            let sign = if key == 0 || key > 1 && random.random() { -1.0 } else { 1.0 };
+            let digits = *[0.0, 1.0, 2.0 - f64::EPSILON, 1.0 + random.random::<f64>()].choose(&mut random).unwrap();
+            sign * digits * 2.0_f64.powi(least + span * random.random_range(0..2))
+        };
+        let mut values = Vec::from_iter(keys.iter().map(|&key| value(key)));
+        let quick = page_however_chunked(&aggregation, &keys, array(Float64Array::from(values.clone())));
+        // Two far values that cancel leave only the general way.
+        values.extend([1e300, -1e300]);
+        let keys = array(Int64Array::from([keys, vec![0, 0]].concat()));
+        assert!(quick == page(&aggregation, &[keys], &[array(Float64Array::from(values))]), "{least} + {span}");
+    }
 }
 
 #[test]
