@@ -19,7 +19,7 @@ use crate::error::Result;
 use crate::operators::{Pruner, ScanPath, Sink};
 
 pub(crate) struct ScanReader {
-    table: Arc<Table>,
+    pub table: Arc<Table>,
     scan_filter: ScanFilter,
     /// Present if the scan starts with the table's kept sample.
     sample: Option<SampleReader>,
