@@ -10,7 +10,8 @@ use firstlight_model::{BlockId, Failure};
 use super::alignment::Alignment;
 use super::column::Column;
 use super::combining::ROWS_AT_ONCE_MAX;
-use super::grouping::Groups;
+use super::encoding::Encoding;
+use super::grouping::{Groups, keys_of_many_groups};
 use super::key_codes::KeyCodes;
 use super::retiring::RetiredRows;
 use super::routes::RowGroups;
@@ -152,13 +153,7 @@ impl<'a> Grouper<'a> {
             return aggregation.combine(&[]);
         }
         reserve_if_large(self.rows * (size_of::<u32>() + KEY_BYTES * self.keys.len()))?;
-        let keys = aggregation.keys.iter().zip(self.keys);
-        let keys =
-            keys.map(|(encoding, batches)| Column::of_entries(encoding, &batches)).collect::<Result<Vec<_>>>()?;
-        let (mut columns, groups) = match KeyCodes::of(&keys, self.rows) {
-            Some(codes) => codes.into_groups()?,
-            None => group_by_hashes(keys, self.rows)?,
-        };
+        let (mut columns, groups) = group(&aggregation.keys, self.keys, self.rows)?;
         if self.may_be_sparse && observe.is_some() {
             let (arguments, filters) = (&self.arguments[..], &self.filters[..]);
             let rows = SampledRows { groups: groups.sizes.len(), group_of_row: groups.list(), arguments, filters };
@@ -180,17 +175,29 @@ impl<'a> Grouper<'a> {
 }
 
 /// The hash and key columns of the page of so many `rows`, and each row's place in that.
-fn group_by_hashes(keys: Vec<Column>, rows: usize) -> Result<(Vec<ArrayRef>, RowGroups)> {
+fn group(encodings: &[Encoding], keys: Vec<Vec<ArrayRef>>, rows: usize) -> Result<(Vec<ArrayRef>, RowGroups)> {
+    let reserve_to_align = |count: usize| reserve_if_large(count * (ALIGNMENT_BYTES + KEY_BYTES * encodings.len()));
+    if let Some(keys) = keys_of_many_groups(encodings, &keys, rows)? {
+        reserve_to_align(rows)?;
+        return align(keys, rows, None);
+    }
+    let keys = encodings.iter().zip(keys).map(|(encoding, batches)| Column::of_entries(encoding, &batches));
+    let keys = keys.collect::<Result<Vec<_>>>()?;
+    if let Some(codes) = KeyCodes::of(&keys, rows) {
+        return codes.into_groups();
+    }
     let groups = Groups::among(&keys, rows);
     let count = groups.as_ref().map_or(rows, |groups| groups.representatives.len());
-    reserve_if_large(count * (ALIGNMENT_BYTES + KEY_BYTES * keys.len()))?;
-
-    // If hashing found the groups, only one row of each is aligned. Otherwise all the rows are, which groups them.
+    reserve_to_align(count)?;
     let stored = |key: Column| match &groups {
         Some(groups) => key.take(&groups.representatives),
         None => key.all(),
     };
-    let keys = keys.into_iter().map(stored).collect::<Result<Vec<_>>>()?;
+    align(keys.into_iter().map(stored).collect::<Result<_>>()?, count, groups)
+}
+
+/// Aligns so many stored `keys`: one for each of the `groups` if hashing found those, and otherwise every row's.
+fn align(keys: Vec<ArrayRef>, count: usize, groups: Option<Groups>) -> Result<(Vec<ArrayRef>, RowGroups)> {
     let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
     let columns = arrange_keys(&alignment, &keys)?;
     drop(keys);

@@ -11,10 +11,16 @@
 
 use std::hint::select_unpredictable;
 
+use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::compute::{concat, take};
+use arrow::datatypes::DataType;
 use firstlight_storage::simd;
 
 use super::column::Column;
+use super::encoding::{Encoding, widen};
+use super::error::failure;
 use super::scatter::fold_by_group;
+use crate::error::Result;
 
 /// An array with this many slots for each row is still quicker than hashing.
 const DIRECT_SLOTS_PER_ROW: u64 = 2;
@@ -45,9 +51,6 @@ impl Groups {
     pub fn among(keys: &[Column], rows: usize) -> Option<Groups> {
         let (first, others) = keys.split_first()?;
         let may_cache = keys.iter().any(Column::is_of_strings);
-        if !may_cache && keys.iter().any(has_many_values) {
-            return None;
-        }
         let pack = |codes: Codes, key| codes.pack(Codes::of(key, may_cache)?, may_cache);
         let mut codes = others.iter().try_fold(Codes::of(first, may_cache)?, pack)?;
         if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
@@ -75,18 +78,42 @@ impl Groups {
     }
 }
 
-/// Whether a few of a key's rows show that its values are too far apart to index, and probably too many to hash.
-fn has_many_values(key: &Column) -> bool {
-    let rows = key.words.len();
-    if rows < 4 * MAX_HASHED_GROUPS {
+/// Every row's keys in their stored form, if all are plain numbers, and a few rows show that [`Groups::among`] would give up.
+/// They then need not be copied into [`Column`]s and back.
+pub(super) fn keys_of_many_groups(
+    encodings: &[Encoding],
+    keys: &[Vec<ArrayRef>],
+    rows: usize,
+) -> Result<Option<Vec<ArrayRef>>> {
+    let is_plain = |batch: &ArrayRef| batch.data_type().is_primitive() && batch.null_count() == 0;
+    let are_words = encodings.iter().all(|encoding| encoding.stored_type() != DataType::Binary);
+    if rows < 4 * MAX_HASHED_GROUPS || !are_words || !keys.iter().flatten().all(is_plain) {
+        return Ok(None);
+    }
+    let probe = |(encoding, batches): (&Encoding, &Vec<ArrayRef>)| -> Result<bool> {
+        let step = batches[0].len().div_ceil(PROBED_ROWS);
+        let places = UInt32Array::from_iter_values((0..batches[0].len() as u32).step_by(step));
+        Ok(suggests_many_values(widen(&encoding.encode(&take(&batches[0], &places, None).map_err(failure)?)?), rows))
+    };
+    if !encodings.iter().zip(keys).try_fold(false, |any, key| probe(key).map(|many| any || many))? {
+        return Ok(None);
+    }
+    let stored = |(encoding, batches): (&Encoding, &Vec<ArrayRef>)| {
+        let batches = batches.iter().map(|batch| encoding.encode(batch)).collect::<Result<Vec<_>>>()?;
+        concat(&Vec::from_iter(batches.iter().map(AsRef::as_ref))).map_err(failure)
+    };
+    encodings.iter().zip(keys).map(stored).collect::<Result<_>>().map(Some)
+}
+
+/// Whether the `probed` ones of so many `rows` show values that are too far apart to index, and probably too many to hash.
+fn suggests_many_values(mut probed: Vec<i64>, rows: usize) -> bool {
+    if simd::bounds(&probed).is_none_or(|(least, most)| most.abs_diff(least) <= DIRECT_SLOTS_PER_ROW * rows as u64) {
         return false;
     }
-    let mut probed = Vec::from_iter(key.words.iter().step_by(rows / PROBED_ROWS));
     probed.sort_unstable();
     let seen = |times: usize| probed.chunk_by(PartialEq::eq).filter(|equal| equal.len() == times).count();
     // Chao's estimate of how many values the probe has missed.
-    let missed = seen(1).pow(2) / (2 * seen(2) + 2);
-    missed > MAX_HASHED_GROUPS && probed[probed.len() - 1].abs_diff(*probed[0]) > DIRECT_SLOTS_PER_ROW * rows as u64
+    seen(1).pow(2) / (2 * seen(2) + 2) > MAX_HASHED_GROUPS
 }
 
 /// A code for each row, each less than `span`.

@@ -14,7 +14,7 @@ use firstlight_model::BlockId;
 
 use super::Aggregation;
 use super::arrays::list_of;
-use super::moments::{RETIRED, is_of_single_rows, replicate_number, replicate_of};
+use super::moments::{READ_WHOLE, RETIRED, is_of_single_rows, replicate_number, replicate_of};
 use super::state::State;
 use super::state::values::Lists;
 use crate::error::Result;
@@ -62,6 +62,7 @@ impl Aggregation {
         let Some(observations) = self.observations(&page) else { return Ok(page) };
 
         let (mut numbers, mut ends) = (Vec::new(), Vec::with_capacity(page.rows()));
+        let (mut keys_in_unit, mut seen) = (vec![0_u32; (BlockId::MAX - READ_WHOLE) as usize + 1], Vec::new());
         for row in 0..page.rows() {
             let mut entries = BTreeMap::from_iter(observations.of(row).map(|it| (it.block, it.measures.to_vec())));
             // What the mappers observed counts a key once for each chunk that has it.
@@ -69,9 +70,15 @@ impl Aggregation {
                 entries.values_mut().for_each(|amounts| amounts[measure] = 0.0);
             }
             for &(measure, ref units, ref offsets) in &counted {
+                let place = |unit: BlockId| (unit - READ_WHOLE) as usize;
                 for &unit in units[offsets[row]..offsets[row + 1]].iter().flatten() {
+                    seen.extend((keys_in_unit[place(unit)] == 0).then_some(unit));
+                    keys_in_unit[place(unit)] += 1;
+                }
+                for unit in seen.drain(..) {
+                    let keys = f64::from(std::mem::take(&mut keys_in_unit[place(unit)]));
                     for number in replicate_of(unit).map(|(level, _)| level).into_iter().chain([unit]) {
-                        entries.entry(number).or_insert_with(|| vec![0.0; self.measures().len()])[measure] += 1.0;
+                        entries.entry(number).or_insert_with(|| vec![0.0; self.measures().len()])[measure] += keys;
                     }
                 }
             }
