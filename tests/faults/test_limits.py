@@ -260,10 +260,13 @@ def test_early_answers_shuffle_little_more_than_a_blocking_run(start, made_once)
     assert final(early)["stats"]["shuffle_bytes"] <= 1.25 * final(blocking)["stats"]["shuffle_bytes"]
 
 
-@known_bug("jobs-small-table-shuffles-more", raises=AssertionError, match=r"<= \(1\.25")
-def test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table(start, firstlight, tmp_path):
+SHUFFLES_MORE = known_bug("jobs-small-table-shuffles-more", raises=AssertionError, match=r"<= \(1\.25")
+
+
+@pytest.mark.parametrize("rows", [1_000_000, pytest.param(3_000_000, marks=SHUFFLES_MORE)])
+def test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table(start, firstlight, tmp_path, rows):
     cluster = start(nodes=4, memory="512MiB")
-    cluster.add_tables(data.write_reference(firstlight, tmp_path / "small", 1_000_000, block_rows=122_880))
+    cluster.add_tables(data.write_reference(firstlight, tmp_path / "small", rows, block_rows=122_880))
     blocking, early = (final(cluster.api.run(TOP_CUSTOMERS.sql, blocking=it)) for it in (True, False))
     assert early["stats"]["shuffle_bytes"] <= 1.25 * blocking["stats"]["shuffle_bytes"]
 

@@ -8,6 +8,7 @@ use firstlight_compute::{Coverage, Result, budget};
 use firstlight_model::{BlockId, BlockSet, Chunk, Cut, Level, Plan, Scan};
 
 use super::block_statistics::{ArgumentRanges, BlockStatistics};
+use super::cell::MIN_BLOCKS_FOR_INTERVALS;
 use super::census::CensusDesign;
 use super::key_sample::KeyDesign;
 use super::outlying_keys::OutlyingKeys;
@@ -20,6 +21,17 @@ use super::strata::{BlockTotals, Strata, StratumShare};
 pub fn observed_ranks(groups_per_block: u64) -> u32 {
     const OBSERVATIONS: u64 = 1 << 18;
     (OBSERVATIONS / groups_per_block.max(1)).clamp(32, 8192) as u32
+}
+
+/// How many of a plan's first chunks must record their own totals. A scan may end before it has read enough blocks for an
+/// interval. Then only take-all blocks would need that.
+pub fn ranks_to_observe(plan: &Plan) -> u32 {
+    let is_too_short = plan.scan.len() as usize <= MIN_BLOCKS_FOR_INTERVALS && plan.scan.take_all().is_empty();
+    match plan.scan.has_sample() {
+        true => plan.scan.sample_len(),
+        false if is_too_short => 0,
+        false => plan.observed_ranks,
+    }
 }
 
 /// One job's sample design. [`Estimator::at`] applies it to a cut.

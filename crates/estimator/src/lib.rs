@@ -79,7 +79,7 @@ pub use self::block_statistics::{ArgumentBounds, BlockStatistics, ExpressionBoun
 pub use self::cell::{MIN_GROUP_SHARE, OutputColumn, Quantity};
 pub use self::census::CensusDesign;
 pub use self::cut_sample::CutSample;
-pub use self::estimator::{Estimator, observed_ranks};
+pub use self::estimator::{Estimator, observed_ranks, ranks_to_observe};
 pub use self::intervals::{ColumnIntervals, Intervals};
 pub use self::key_sample::{InnerGroups, KeyDesign};
 pub use self::limits::Limits;

@@ -13,6 +13,7 @@ use arrow::compute::take_record_batch;
 use firstlight_model::Failure;
 
 use super::accounting::Purpose;
+use super::compaction::reduction_ratio;
 use super::merge::{Combine, merge};
 use super::run::{Run, RunWriter};
 use super::run_set::RunSet;
@@ -31,8 +32,10 @@ const SEARCH_LANES: usize = 16;
 
 /// Whether looking up the keys that were `added`, and so many `watched` ones, costs less than reading all the `old` state.
 pub fn is_small_change(old: &Snapshot, added: &Snapshot, watched: usize) -> bool {
-    STATE_PER_CHANGE_MIN * (added.rows() + watched as u64) < old.rows()
-        && STATE_PER_CHANGE_MIN * added.bytes() < old.bytes()
+    // Many senders' slices may have the same keys, and they must be merged either way.
+    let merged = |size: u64| (size as f64 / reduction_ratio(&added.runs).max(1.0)) as u64;
+    STATE_PER_CHANGE_MIN * (merged(added.rows()) + watched as u64) < old.rows()
+        && STATE_PER_CHANGE_MIN * merged(added.bytes()) < old.bytes()
 }
 
 /// Some state, and a little that is added to it.

@@ -49,7 +49,7 @@ impl ScanReader {
             scan_filter: ScanFilter::new(path, live)?,
             sample: SampleReader::new(path, scan, live)?,
             sample_len: plan.scan.sample_len(),
-            observed_ranks: if plan.scan.has_sample() { plan.scan.sample_len() } else { plan.observed_ranks },
+            observed_ranks: firstlight_estimator::ranks_to_observe(plan),
             retires: plan.planner.retires,
         })
     }

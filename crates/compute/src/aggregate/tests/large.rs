@@ -73,10 +73,11 @@ fn float_sums_have_the_same_bytes_on_either_side_of_128_bits() {
             sign * digits * 2.0_f64.powi(least + span * random.random_range(0..2))
         };
         let mut values = Vec::from_iter(keys.iter().map(|&key| value(key)));
+        values[..8].fill(0.0);
         let quick = page_however_chunked(&aggregation, &keys, array(Float64Array::from(values.clone())));
         // Two far values that cancel leave only the general way.
-        values.extend([1e300, -1e300]);
-        let keys = array(Int64Array::from([keys, vec![0, 0]].concat()));
+        (values[0], values[7]) = (1e300, -1e300);
+        let keys = array(Int64Array::from(keys));
         assert!(quick == page(&aggregation, &[keys], &[array(Float64Array::from(values))]), "{least} + {span}");
     }
 }
