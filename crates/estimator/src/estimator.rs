@@ -175,8 +175,12 @@ impl Estimator {
 
     /// Whether a group has the same point estimates at two cuts, if it has the same state.
     pub fn scales_alike(&self, one: &Coverage, other: &Coverage) -> bool {
-        let levels = self.rows.as_ref().map(|rows| [one, other].map(|it| rows.whole_levels(&it.cut)));
-        levels.is_some_and(|[one, other]| one == other && one > 0)
+        self.whole_levels(one) > 0 && self.whole_levels(one) == self.whole_levels(other)
+    }
+
+    /// How many levels of the kept sample the estimate at `coverage` rests on.
+    pub fn whole_levels(&self, coverage: &Coverage) -> Level {
+        self.rows.as_ref().map_or(0, |rows| rows.whole_levels(&coverage.cut))
     }
 
     /// The range of each call's argument, for a sample of rows.

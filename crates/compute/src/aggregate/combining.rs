@@ -6,6 +6,7 @@ use arrow::datatypes::Int64Type;
 
 use super::alignment::Alignment;
 use super::error::failure;
+use super::observation_merge::Detail;
 use super::sparse::is_sparse;
 use super::state::State;
 use super::{Aggregation, arrange_keys, observation_merge};
@@ -22,6 +23,11 @@ const ROWS_IN_A_STEP: usize = 1 << 16;
 impl Aggregation {
     /// Merges any number of pages, or slices of them, into one with a single row for each key.
     pub fn combine(&self, pages: &[Page]) -> Result<Page> {
+        self.combine_keeping(pages, Detail::All)
+    }
+
+    /// Like [`combine`](Self::combine), but the result may have no more of the observations than this `detail`.
+    pub fn combine_keeping(&self, pages: &[Page], detail: Detail) -> Result<Page> {
         let pages = Vec::from_iter(pages.iter().filter(|page| page.rows() > 0));
         match pages[..] {
             [] => return Ok(Page::new(RecordBatch::new_empty(self.schema.clone()))),
@@ -30,7 +36,7 @@ impl Aggregation {
         }
         let rows: usize = pages.iter().map(|page| page.rows()).sum();
         if rows <= ROWS_AT_ONCE_MAX {
-            return self.merge(pages);
+            return self.merge(pages, detail);
         }
         let ends = || pages.iter().flat_map(|page| [0, page.rows() - 1].map(|row| u64::from(page.hashes()[row])));
         let (first, last) = (ends().min().unwrap_or(0), ends().max().unwrap_or(0));
@@ -40,7 +46,7 @@ impl Aggregation {
             let pieces = Vec::from_iter(pages.iter().map(|page| page.within(HashRange { start, end: start + width })));
             let pieces = Vec::from_iter(pieces.iter().filter(|piece| piece.rows() > 0));
             if !pieces.is_empty() {
-                merged.push(self.aggregated(self.merge(pieces)?)?);
+                merged.push(self.aggregated(self.merge(pieces, detail)?)?);
                 budget::check()?;
             }
         }
@@ -76,16 +82,16 @@ impl Aggregation {
         Ok((alignment, columns))
     }
 
-    fn merge(&self, pages: Vec<&Page>) -> Result<Page> {
+    fn merge(&self, pages: Vec<&Page>, detail: Detail) -> Result<Page> {
         let (sparse, others): (Vec<&Page>, Vec<&Page>) = pages.into_iter().partition(|page| is_sparse(page));
-        match (sparse.is_empty(), others.is_empty()) {
-            (true, _) => self.merge_states(&others),
-            (false, true) => self.merge_sparse(&sparse, true),
-            (false, false) => self.merge_states(&[&others[..], &[&self.merge_sparse(&sparse, false)?]].concat()),
+        if others.is_empty() {
+            return self.merge_sparse(&sparse, detail == Detail::All, detail);
         }
+        let aggregated = (!sparse.is_empty()).then(|| self.merge_sparse(&sparse, false, detail)).transpose()?;
+        self.merge_states(&Vec::from_iter(others.into_iter().chain(&aggregated)), detail)
     }
 
-    fn merge_states(&self, pages: &[&Page]) -> Result<Page> {
+    fn merge_states(&self, pages: &[&Page], detail: Detail) -> Result<Page> {
         let column = |index: usize| pages.iter().map(|page| page.batch().column(index)).collect::<Vec<_>>();
         let (alignment, mut columns) = self.align(pages)?;
         let first_state = columns.len();
@@ -104,7 +110,7 @@ impl Aggregation {
             });
         }
         if self.observable {
-            columns.push(observation_merge::merge(&column(columns.len()), &alignment, self.measures().len())?);
+            columns.push(observation_merge::merge(&column(columns.len()), &alignment, self.measures().len(), detail)?);
         }
         self.page(columns)
     }

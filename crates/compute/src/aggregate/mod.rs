@@ -76,6 +76,7 @@ pub use self::moments::{
     MomentLayout, Moments, READ_WHOLE, RETIRED, independent_rows, is_level_totals, is_replicate_in, is_retired,
     level_number, replicate_number, single_row_number,
 };
+pub use self::observation_merge::Detail;
 pub use self::percentile::Percentile;
 use crate::error::Result;
 use crate::page::Page;

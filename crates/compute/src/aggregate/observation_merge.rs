@@ -8,12 +8,13 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
-use firstlight_model::BlockId;
+use firstlight_model::{BlockId, Level};
 
 use super::alignment::Alignment;
 use super::arrays::{close_empty_rows, list_of};
 use super::buckets::rank;
 use super::measures::{Observations, unobserved};
+use super::moments::{level_number, replicate_of};
 use crate::error::Result;
 
 /// A bitmap with this many bits for each observation is still quicker than sorting them.
@@ -22,15 +23,42 @@ const BITS_PER_OBSERVATION_MAX: u64 = 256;
 /// Most merges have only a few dozen numbers, which a direct-mapped cache of this many slots finds.
 const CACHED_NUMBERS: usize = 1 << 10;
 
+/// How much of their observations merged pages must keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Detail {
+    /// Every unit's, since the cuts that will use them are not known.
+    All,
+    /// So many levels are whole in every cut from now on, and are only read together. They are all counted as the lowest.
+    AboveLevels(Level),
+    /// None, since only the exact answer is left to give.
+    Nothing,
+}
+
+impl Detail {
+    /// The number under which an observation with this `number` is kept.
+    #[inline]
+    pub(super) fn renumber(self, number: BlockId) -> BlockId {
+        let (lowest, per_level) = (level_number(0), level_number(1) - level_number(0));
+        match self {
+            Detail::AboveLevels(whole)
+                if (lowest..level_number(whole)).contains(&number) && replicate_of(number).is_none() =>
+            {
+                lowest + number % per_level
+            }
+            _ => number,
+        }
+    }
+}
+
 /// Merges the observations columns of several pages, each of which has this many `measures`.
-pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment, measures: usize) -> Result<ArrayRef> {
+pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment, measures: usize, detail: Detail) -> Result<ArrayRef> {
     let width = 1 + measures;
     let (mut inputs, mut groups, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
     for (column, targets) in alignment.targets_of(columns) {
         let Observations { offsets, numbers: stored, .. } = Observations::new(column, measures);
         let input = &stored[offsets[0] as usize..offsets[targets.len()] as usize];
-        if !input.is_empty() {
-            numbers.extend(input.chunks_exact(width).map(|observation| observation[0] as BlockId));
+        if !input.is_empty() && detail != Detail::Nothing {
+            numbers.extend(input.chunks_exact(width).map(|observation| detail.renumber(observation[0] as BlockId)));
             append_groups(&mut groups, offsets, targets, width as u32);
             inputs.push(input);
         }
@@ -42,11 +70,11 @@ pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment, measures: usiz
 
     // Unlike zero, this changes no bit of what is added to it.
     let mut merged = vec![-0.0; one_of_each_cell.len() * width];
-    let mut places = places.iter();
+    let mut places = places.iter().zip(&numbers);
     for input in inputs {
-        for (observation, &place) in input.chunks_exact(width).zip(places.by_ref()) {
+        for (observation, (&place, &number)) in input.chunks_exact(width).zip(places.by_ref()) {
             let sums = &mut merged[place as usize * width..][..width];
-            sums[0] = observation[0];
+            sums[0] = number.into();
             (1..width).for_each(|measure| sums[measure] += observation[measure]);
         }
     }

@@ -25,8 +25,9 @@ use firstlight_storage::tables::packed_bits;
 use super::arrays::{close_empty_rows, list_field, list_of};
 use super::encoding::cast;
 use super::error::failure;
+use super::measures::unobserved;
 use super::moments::{READ_WHOLE, RETIRED, is_level_totals, level_number, replicate_of};
-use super::observation_merge::{append_groups, rank_cells};
+use super::observation_merge::{Detail, append_groups, rank_cells};
 use super::scatter::sum_by_group;
 use super::state::{Addends, GroupedRows, State};
 use super::{Aggregation, Observe, radix};
@@ -65,7 +66,7 @@ impl Aggregation {
     pub fn aggregated(&self, page: Page) -> Result<Page> {
         match is_sparse(&page) {
             true if page.rows() == 0 => self.combine(&[]),
-            true => self.merge_sparse(&[&page], false),
+            true => self.merge_sparse(&[&page], false, Detail::All),
             false => Ok(page),
         }
     }
@@ -99,7 +100,7 @@ impl Aggregation {
     }
 
     /// Merges sparse pages. If the result `may_stay_sparse`, it has whichever form is smaller.
-    pub(super) fn merge_sparse(&self, pages: &[&Page], may_stay_sparse: bool) -> Result<Page> {
+    pub(super) fn merge_sparse(&self, pages: &[&Page], may_stay_sparse: bool, detail: Detail) -> Result<Page> {
         let (alignment, mut columns) = self.align(pages)?;
         let (mut group_of_row, mut units) = (Vec::new(), Vec::new());
         let mut arguments = vec![Vec::new(); self.layout.argument_types.len()];
@@ -109,7 +110,8 @@ impl Aggregation {
             let (offsets, fields) = (list.as_list::<i32>().value_offsets(), list.as_list::<i32>().values().as_struct());
             append_groups(&mut group_of_row, offsets, targets, 1);
             let own = offsets[0] as usize..offsets[targets.len()] as usize;
-            units.extend_from_slice(&fields.column(0).as_primitive::<UInt32Type>().values()[own.clone()]);
+            let own_units = &fields.column(0).as_primitive::<UInt32Type>().values()[own.clone()];
+            simd::extend_mapped(&mut units, own_units, move |unit| detail.renumber(unit));
             let mut fields = fields.columns()[1..].iter().map(|field| field.slice(own.start, own.len()));
             arguments.iter_mut().zip(&mut fields).for_each(|(batches, field)| batches.push(field));
             filters.iter_mut().zip(fields).for_each(|(batches, field)| batches.push(field.as_boolean().clone()));
@@ -123,7 +125,7 @@ impl Aggregation {
         for state in &self.layout.states {
             columns.push(state.accumulate(&rows)?);
         }
-        columns.push(self.observe_units(&rows, &units)?);
+        columns.push(if detail == Detail::Nothing { unobserved(groups) } else { self.observe_units(&rows, &units)? });
         self.page(columns)
     }
 

@@ -34,7 +34,7 @@ use crate::runs::{self, Combine};
 /// The engine retries, repeats and regroups these calls freely. That is safe because of two laws:
 ///
 /// 1. `map` gives identical bytes for the same chunk, on any node.
-/// 2. `combine` is associative and commutative, to the bit.
+/// 2. `combine` is associative and commutative, to the bit, in all that an exact answer is made from.
 pub trait Program: Send + Sync {
     /// The columns of the answer.
     fn schema(&self) -> SchemaRef;
@@ -65,6 +65,11 @@ pub trait Program: Send + Sync {
 
     /// Merges pages that stand for different chunks into one, with a single row for each key.
     fn combine(&self, pages: &[Page]) -> Result<Page>;
+
+    /// Like [`combine`](Self::combine), for a reducer. It may leave out what no answer needs at `coverage` or any later cut.
+    fn combine_at(&self, pages: &[Page], _coverage: &Coverage) -> Result<Page> {
+        self.combine(pages)
+    }
 
     /// The size of the largest group in a page of one hash. Only a continuous job has several there, one for each pane.
     fn largest_group_bytes(&self, page: &Page) -> Result<u64> {

@@ -19,11 +19,18 @@ use super::scope::JobScope;
 pub(super) struct YieldingProgram {
     program: Arc<dyn Program>,
     scope: Arc<JobScope>,
+    /// The cut that a reducer is reaching, if the pages are its state.
+    coverage: Option<Coverage>,
 }
 
 impl YieldingProgram {
     pub(super) fn new(program: Arc<dyn Program>, scope: Arc<JobScope>) -> YieldingProgram {
-        YieldingProgram { program, scope }
+        YieldingProgram { program, scope, coverage: None }
+    }
+
+    /// The same program, for merging a partition's state at this cut.
+    pub(super) fn at(self, coverage: &Coverage) -> YieldingProgram {
+        YieldingProgram { coverage: Some(coverage.clone()), ..self }
     }
 
     /// Wraps the job's program, loading it first if need be.
@@ -65,7 +72,10 @@ impl Program for YieldingProgram {
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
         self.pause()?;
-        self.program.combine(pages)
+        match &self.coverage {
+            Some(coverage) => self.program.combine_at(pages, coverage),
+            None => self.program.combine(pages),
+        }
     }
 
     fn largest_group_bytes(&self, page: &Page) -> Result<u64> {

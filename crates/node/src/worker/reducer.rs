@@ -51,8 +51,9 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
             state.compact(&program)?;
             return Ok((state, Bytes::new()));
         }
-        // Keeping the merged pages makes the next cut cheaper, but after the last cut there is none.
         let coverage = coverage_of(&commit);
+        let program = program.at(&coverage);
+        // Keeping the merged pages makes the next cut cheaper, but after the last cut there is none.
         if commit.complete {
             return Ok((state.clone(), program.reduce(state.snapshot().read(HashRange::ALL, &program), &coverage)?));
         }

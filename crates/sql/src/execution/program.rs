@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
+use firstlight_compute::aggregate::Detail;
 use firstlight_compute::{
     Changes, Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill,
 };
@@ -90,6 +91,15 @@ impl Program for SampledProgram {
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
         self.mapper.grouping.aggregation.combine(pages)
+    }
+
+    fn combine_at(&self, pages: &[Page], coverage: &Coverage) -> firstlight_compute::Result<Page> {
+        let detail = match &self.answers.estimator {
+            _ if coverage.complete => Detail::Nothing,
+            Some(estimator) => Detail::AboveLevels(estimator.whole_levels(coverage)),
+            None => Detail::AboveLevels(0),
+        };
+        self.mapper.grouping.aggregation.combine_keeping(pages, detail)
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {

@@ -7,8 +7,8 @@ use rand::prelude::*;
 
 use super::*;
 use crate::aggregate::sparse::is_sparse;
-use crate::aggregate::{Observe, READ_WHOLE, replicate_number};
-use crate::runs::{decode, encode};
+use crate::aggregate::{Detail, Observe, READ_WHOLE, replicate_number};
+use crate::runs::{decode, encode, used_bytes};
 
 const MONEY: DataType = Decimal128(12, 2);
 
@@ -86,6 +86,31 @@ fn any_merges_of_sparse_pages_give_the_same_state_and_observations() {
         }
     }
     assert!(sparse_chunks > 200 && sparse_results > 4, "{sparse_chunks}, {sparse_results}");
+}
+
+#[test]
+fn whole_levels_that_are_counted_as_one_have_the_same_moments() {
+    let aggregation = Aggregation::new(&[Int32], &[call(Function::Mean, &Float64, &Float64)]).unwrap();
+    let random = &mut StdRng::seed_from_u64(1);
+    for has_units in [false, true] {
+        let of_level =
+            |level: u8| chunk(&aggregation, (900, 300), (Some(Observe::Level(level % 5)), has_units), random);
+        let (ordinary, sparse): (Vec<_>, Vec<_>) = (0..10).map(of_level).map(|[one, other]| (one, other)).unzip();
+        let expected = aggregation.combine(&ordinary).unwrap();
+        let mixed = [&ordinary[..5], &sparse[5..]].concat();
+        let found = aggregation.combine_keeping(&mixed, Detail::AboveLevels(3)).unwrap();
+        assert!(used_bytes(&found) < used_bytes(&expected));
+        for (row, levels) in (0..expected.rows()).flat_map(|row| [3, 4, 5].map(|levels| (row, levels))) {
+            let [found, expected] = [&found, &expected].map(|page| {
+                let it = aggregation.moments().sum(aggregation.observations(page).unwrap().of(row), 0..levels);
+                [it.total(0), it.total(2), it.product(2, 2), it.cube(2), it.clusters_seen as f64]
+            });
+            assert!(
+                found.iter().zip(expected).all(|(a, b)| (a - b).abs() <= 1e-12 * b.abs()),
+                "{found:?}, {expected:?}"
+            );
+        }
+    }
 }
 
 #[test]
