@@ -20,4 +20,4 @@ merging runs. The estimator's largest function had under 2%.
 ## Left to do
 
 It needs state in which a key can be found and updated without decoding its run. A refresh could then evaluate the keys of the new
-slices and the last answer's leaders, provided that unchanged groups keep their order as the scale changes.
+slices and the last answer's leaders, provided that unchanged groups keep their order as the scale changes. [Entry 331](331-refreshing-from-changes.md) does that.

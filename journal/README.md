@@ -69,6 +69,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 230 [What early answers add to a scan, and the scan's kernels](230-what-early-answers-add.md)
 - 231 [Large state: ranks in place of sorting](231-ranks-in-place-of-sorting.md)
 - 232 [The allocator's cache misses and page faults](232-the-allocators-misses.md)
+- 330 [A top k's sampled rows travel as rows](330-sparse-pages.md)
+- 331 [A refresh from the keys that changed](331-refreshing-from-changes.md)
+- 332 [Large state's CPU: what a lasting table would gain](332-large-state-a-third-time.md)
 
 ## Estimates, and the wait for one
 

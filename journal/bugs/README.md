@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
 | Wrong answers | 198 | 0 |
-| Crashes and hangs | 50 | 0 |
+| Crashes and hangs | 51 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 110 | 27 |
-| **All** | 417 | 28 |
+| Other broken promises | 111 | 26 |
+| **All** | 419 | 27 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -289,6 +289,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The loss of a sample's index fails a running job, and on S3 hangs its client and blocks `table add`](jobs-lost-sample-index.md) | fixed | batch 2, samples 12 |
 | [One long query whose text is lost, or out of reach, breaks the list of jobs for everybody](jobs-lost-text-stops-the-list.md) | fixed | new |
 | [A job's own mapping starves its estimate, so its refreshes stop](jobs-mapping-starves-its-own-estimate.md) | fixed | protocol 2 |
+| [An aggregate of aggregates with millions of outer groups takes a small node far past its memory](jobs-outer-groups-overwhelm-the-coordinator.md) | fixed | new |
 | [A query waits for a sample that is out of reach, though its table is at hand](jobs-query-waits-for-its-sample.md) | fixed | batch 7 |
 | [A submit whose plan etcd refuses counts as a running job for an hour](jobs-refused-plan-keeps-its-slot.md) | fixed | protocol (by reading) |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
@@ -390,7 +391,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
-| [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | **open** | new |
+| [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | fixed | new |
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |

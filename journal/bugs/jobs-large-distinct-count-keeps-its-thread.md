@@ -1,6 +1,6 @@
 # A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the eighth auditor
@@ -26,11 +26,11 @@ that met a sort was of 2 to 8 s. What remained seemed to be the search for hash 
 That change was left out, since it did not meet the test's limit.
 
 **Mended in part.** While every thread is in a step that does not yield, a spare thread runs cheap queries that are opening, and overdue answers
-(`node/src/scheduler/extra_threads.rs`). That covers any such step, not only this one. The sort itself still does not yield, so
-other jobs' exact answers wait for it.
+(`node/src/scheduler/extra_threads.rs`). That covers any such step, not only this one.
 
 **Cost.** One more chunk may be in memory, so a node of under 512 MiB has no such thread.
 
-**Still open.** The test now passes in some runs. Two failed with waits of 1.88 and 1.92 s, at loads of over 100 on 32 cores. At a load of 40 the longest of 471 waits was 0.21 s.
-The large query now runs all through the small one, so the test's measure follows the clock. It is now marked `measured`, but has not run on cores of its own.
-A later run failed at a load of about 50, with 1.8 s, so load may not be the whole cause.
+With that alone, the test still failed in some runs, with waits of 1.8 to 1.9 s.
+
+**Fix.** A chunk of over a million rows is grouped half a million at a time, and those pages are merged one range of hashes at a time. The task yields between
+the steps, so no pass needs a yield point inside it. The test is unchanged but for its mark.
