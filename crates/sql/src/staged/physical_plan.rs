@@ -17,7 +17,7 @@ use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::execution::caveats::Caveats;
-use crate::operators::{Operator, Order, ScanPath};
+use crate::operators::{Operator, Order, ScanPath, TopRanks};
 
 /// The map phase, the stages in dependency order, and the step that makes an answer.
 pub(crate) struct PhysicalPlan {
@@ -113,6 +113,8 @@ pub(crate) enum BranchSource {
     Join([Input; 2], LogicalPlan),
     /// A window operator over an input that was shuffled by its `PARTITION BY`.
     Window(Input, LogicalPlan),
+    /// A [key list](broadcast::key_list): the one column of a projection of this input.
+    KeyList(Input, LogicalPlan),
     Ranks(PercentileSelection),
     /// The output of a distributed sort. `counted` has the distinct rows with their counts, and `ranged` has the same
     /// after [`OutputMode::Range`]. Only an exact answer reads `ranged`.
@@ -143,6 +145,8 @@ pub(crate) enum OutputMode {
     Observe(Aggregate, Vec<Vec<usize>>),
     /// Hash partitioning by the expressions of a projection.
     Shuffle(LogicalPlan, NullKeys),
+    /// The same for the input of a window, which is the second field, without rows that cannot have one of these ranks.
+    ShuffleLeading(LogicalPlan, Box<LogicalPlan>, TopRanks),
     /// Rows stay in their partition. A map task has none, so its rows are spread over all of them.
     Keep,
     /// Each partition's top k rows, to be broadcast.
@@ -246,9 +250,10 @@ impl StagePlan {
                 BranchSource::Scan { .. } | BranchSource::Union(..) => {}
                 BranchSource::LowestLevels => inputs.push(Input::State),
                 BranchSource::Once(plan) => plans.push(plan),
-                BranchSource::Rows(input) | BranchSource::Groups(input, _) | BranchSource::SomeGroups(input, _) => {
-                    inputs.push(*input)
-                }
+                BranchSource::Rows(input)
+                | BranchSource::KeyList(input, _)
+                | BranchSource::Groups(input, _)
+                | BranchSource::SomeGroups(input, _) => inputs.push(*input),
                 BranchSource::Join(sides, plan) => {
                     inputs.extend(sides);
                     plans.push(plan);
@@ -274,7 +279,9 @@ impl StagePlan {
 impl OutputMode {
     pub(crate) fn plan(&self) -> Option<&LogicalPlan> {
         match self {
-            OutputMode::Shuffle(plan, _) | OutputMode::Range(_, plan) => Some(plan),
+            OutputMode::Shuffle(plan, _) | OutputMode::ShuffleLeading(plan, ..) | OutputMode::Range(_, plan) => {
+                Some(plan)
+            }
             OutputMode::Group(_)
             | OutputMode::Observe(..)
             | OutputMode::Keep

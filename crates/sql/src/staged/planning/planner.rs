@@ -14,7 +14,9 @@ use super::pushdown;
 use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
-use crate::operators::{Operator, RowLimit, ScanPath, placeholder, renaming, with_inputs};
+use crate::operators::{
+    Operator, RowLimit, ScanPath, local, placeholder, renaming, shared_partition_keys, with_inputs,
+};
 use crate::staged::broadcast;
 use crate::staged::physical_plan::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
 
@@ -47,6 +49,12 @@ impl Fragment {
         placeholder(&self.schema)
     }
 
+    /// A projection of these rows' `keys`.
+    pub(super) fn keyed_by(&self, keys: Vec<Expr>) -> Result<LogicalPlan> {
+        let keys = keys.into_iter().enumerate().map(|(place, key)| key.alias(format!("key{place}")));
+        Ok(LogicalPlan::Projection(Projection::try_new(keys.collect(), Arc::new(self.placeholder()))?))
+    }
+
     /// Appends `node` to every branch, with these rows as its input number `side` and `other` as any second input.
     pub(super) fn through(mut self, node: LogicalPlan, side: usize, other: Option<LogicalPlan>) -> Result<Fragment> {
         let mut inputs = Vec::from_iter(other);
@@ -70,6 +78,25 @@ impl Relation {
             Relation::Small(plan) => Fragment::new(BranchSource::Once(plan.clone()), plan.schema(), 0),
         }
     }
+
+    /// Like [`Relation::into_fragment`], for rows whose order nothing sees. The partitions then share the reading of a table
+    /// that is small, but too much for one thread.
+    pub(super) fn into_unordered_fragment(self) -> Result<Fragment> {
+        let Relation::Small(plan) = &self else { return Ok(self.into_fragment()) };
+        Ok(spread(plan)?.unwrap_or_else(|| self.into_fragment()))
+    }
+}
+
+/// A small `plan` as a scan by all the partitions, if it is one pipeline over enough rows.
+fn spread(plan: &LogicalPlan) -> Result<Option<Fragment>> {
+    const ROWS_MIN: u64 = 1 << 18;
+    if let Some(rows) = ScanPath::from_scan(plan, Vec::new()).map(|path| path.table_rows()) {
+        let source = BranchSource::Scan { scan: plan.clone(), sampled: false };
+        return Ok((rows >= ROWS_MIN).then(|| Fragment::new(source, plan.schema(), rows)));
+    }
+    let Some(operator) = local::pipelined(plan) else { return Ok(None) };
+    let other = operator.other_inputs().pop().cloned();
+    spread(operator.input())?.map(|input| input.through(plan.clone(), operator.side, other)).transpose()
 }
 
 /// Accumulates the map phase and the stages of one query.
@@ -84,6 +111,8 @@ pub(super) struct Planner {
     pub estimates: bool,
     /// The sampled table's union, if map tasks read several of its branches.
     union_scan: Option<UnionScan>,
+    /// The aggregates off the sampled path that have been planned. A repeated one reads the same stage.
+    aggregates: Vec<(LogicalPlan, Relation)>,
 }
 
 impl Planner {
@@ -96,6 +125,7 @@ impl Planner {
             defers_mapping: false,
             estimates: false,
             union_scan,
+            aggregates: Vec::new(),
         }
     }
 
@@ -124,12 +154,25 @@ impl Planner {
         {
             return self.relation(&moved, Some(further));
         }
+        if let LogicalPlan::Join(join) = plan
+            && let Some(joined) = self.join_with_less_shuffling(join, sampled)?
+        {
+            return Ok(joined);
+        }
+        if let Some(filtered) = self.top_ranks(plan, sampled)? {
+            return Ok(filtered);
+        }
+        let may_recur = sampled.is_none() && matches!(plan, LogicalPlan::Aggregate(_));
+        if let Some((_, planned)) = self.aggregates.iter().find(|(earlier, _)| may_recur && earlier == plan) {
+            return Ok(planned.clone());
+        }
         let inputs = plan.inputs().into_iter().enumerate();
-        let inputs =
-            inputs.map(|(side, input)| self.relation(input, sampled.and_then(|way| way.strip_prefix(&[side]))));
+        let inputs = inputs.map(|(side, input)| self.relation(input, way_into(sampled, side)));
         let inputs = inputs.collect::<Result<Vec<Relation>>>()?;
         let node = self.with_small_subqueries(plan.clone())?;
-        self.apply(node, inputs)
+        let planned = self.apply(node, inputs)?;
+        self.aggregates.extend(may_recur.then(|| (plan.clone(), planned.clone())));
+        Ok(planned)
     }
 
     /// Plans a union of which map tasks read several branches.
@@ -237,9 +280,8 @@ impl Planner {
     }
 
     pub(super) fn shuffle(&mut self, fragment: Fragment, keys: Vec<Expr>, nulls: NullKeys) -> Result<Input> {
-        let keys = keys.into_iter().enumerate().map(|(place, key)| key.alias(format!("key{place}")));
-        let keys = Projection::try_new(keys.collect(), Arc::new(fragment.placeholder()))?;
-        self.exchange(fragment, OutputMode::Shuffle(LogicalPlan::Projection(keys), nulls))
+        let keys = fragment.keyed_by(keys)?;
+        self.exchange(fragment, OutputMode::Shuffle(keys, nulls))
     }
 
     /// Materialises a fragment, so that more than one stage can read its rows.
@@ -291,11 +333,17 @@ impl Planner {
     }
 }
 
+/// The rest of the way to the `sampled` scan, if that is beneath the input on this `side`.
+pub(super) fn way_into(sampled: Option<&[usize]>, side: usize) -> Option<&[usize]> {
+    sampled?.strip_prefix(&[side])
+}
+
 /// Plans a `UNION ALL` as one fragment that has the branches of all its `inputs`.
 fn union(inputs: &[Relation], schema: &DFSchemaRef) -> Result<Fragment> {
     let is_estimated = inputs.iter().any(Relation::is_estimated);
     let mut union = Fragment { branches: Vec::new(), schema: schema.clone(), rows: 0, is_estimated };
-    for input in inputs.iter().cloned().map(Relation::into_fragment) {
+    for input in inputs.iter().cloned() {
+        let input = input.into_unordered_fragment()?;
         // The operators that follow use the union's names, and a scan is filtered and pruned by name.
         let renaming = renaming(input.placeholder(), schema)?;
         let mut input = input.through(renaming, 0, None)?;
@@ -308,16 +356,6 @@ fn union(inputs: &[Relation], schema: &DFSchemaRef) -> Result<Fragment> {
     Ok(union)
 }
 
-/// The `PARTITION BY` keys that all of a window operator's functions have in common.
-pub(super) fn shared_partition_keys(window: &Window) -> Vec<Expr> {
-    let partitions = window.window_expr.iter().map(|function| match function.clone().unalias_nested().data {
-        Expr::WindowFunction(call) => call.params.partition_by,
-        _ => Vec::new(),
-    });
-    let shared = partitions.reduce(|shared, keys| shared.into_iter().filter(|key| keys.contains(key)).collect());
-    shared.unwrap_or_default()
-}
-
 /// How many of a branch's operators a map task can run: those before the first that reads a stage.
 fn mappable_operators(branch: &Branch) -> Result<usize> {
     for (place, operator) in branch.operators.iter().enumerate() {
@@ -328,7 +366,7 @@ fn mappable_operators(branch: &Branch) -> Result<usize> {
     Ok(branch.operators.len())
 }
 
-pub(super) fn has_subquery(node: &LogicalPlan) -> bool {
+pub(crate) fn has_subquery(node: &LogicalPlan) -> bool {
     let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_)));
     node.expressions().iter().any(|expr| expr.exists(is_subquery).unwrap_or(true))
 }
