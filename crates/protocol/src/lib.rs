@@ -60,8 +60,9 @@ mod takeover;
 mod window_progress;
 mod worker;
 
-pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict, lanes_backed_by, lanes_held_by};
+pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict, is_small_level, lanes_cached_by};
 pub use follower::{Failover, Floor, Reconnect};
+pub use health::peers::is_large_cluster;
 pub use health::{
     CpuShare, Detector, Findings, Health, HealthMessage, Liveness, NodeVerdict, Reason, Remedy, TICK, Timeouts,
     VerdictLog, Vitals, Watchlist,

@@ -136,7 +136,7 @@ async fn send_heartbeats(
     timeout: &SilenceTimeout,
 ) -> io::Result<Infallible> {
     loop {
-        // An idle link has no heartbeats, so a large cluster at rest sends nothing.
+        // An idle link has no heartbeats, so a large cluster at rest sends next to nothing.
         while !link.needs_heartbeats() {
             link.may_need_heartbeats.notified().await;
             silent_heartbeats.store(0, Ordering::Relaxed);

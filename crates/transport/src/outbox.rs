@@ -55,6 +55,8 @@ struct OutboundCall {
     /// The cost of each message that was sent ahead and has not yet been asked for, oldest first.
     ahead: VecDeque<usize>,
     ahead_bytes: usize,
+    /// Whether nothing goes ahead until the reader has asked for the first message.
+    is_paced: bool,
     ending: EndState,
     sender_dropped: bool,
     /// Whether the peer has dropped its receiver.
@@ -91,6 +93,10 @@ impl Outbox {
 
     pub(crate) fn open(&mut self, call: CallId, job: JobId) {
         self.calls.insert(call, OutboundCall::new(job));
+    }
+
+    pub(crate) fn pace(&mut self, id: CallId) {
+        self.calls.entry(id).and_modify(|call| call.is_paced = true);
     }
 
     /// Queues a message, unless the call has been finished or the peer has stopped reading.
@@ -226,6 +232,7 @@ impl OutboundCall {
             wanted_messages: 0,
             ahead: VecDeque::new(),
             ahead_bytes: 0,
+            is_paced: false,
             ending: EndState::Open,
             sender_dropped: false,
             stopped: false,
@@ -265,6 +272,9 @@ impl OutboundCall {
 
     /// Starts the next message, if it has been asked for or fits in the windows.
     fn try_start(&mut self, cost: usize, jobs_ahead: &mut HashMap<JobId, usize>) -> bool {
+        if self.is_paced && self.wanted_messages == 0 {
+            return false;
+        }
         if self.started_messages >= self.wanted_messages {
             let job_ahead_bytes = jobs_ahead.get(&self.job).copied().unwrap_or(0);
             if self.ahead_bytes + cost > CALL_WINDOW_BYTES || job_ahead_bytes + cost > JOB_WINDOW_BYTES {

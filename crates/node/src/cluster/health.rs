@@ -127,6 +127,9 @@ impl HealthMonitor {
                 }
             }
             let members = self.membership.members();
+            let busy_share = (busy_time - last_busy_time).div_duration_f64(elapsed.max(TICK) * pool.threads() as u32);
+            let surveyed = self.detector.lock().survey_loads(now, members.sorted_ids(), busy_share);
+            surveyed.into_iter().for_each(|node| self.send(node, HealthMessage::Ping));
             for (node, reason) in self.tick(members.sorted_ids(), cpu_share.slowdown()) {
                 let stretch = self.current().stretch(node);
                 let (node, reason, meaning) = (members.name_of(node), reason.name(), reason.meaning());

@@ -39,8 +39,9 @@ pub(crate) enum Message {
 /// The header of a call, which says what is streamed in each direction.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
-    /// The caller sends a slice's pages. The reply is an [`ACKNOWLEDGEMENT`].
-    Slice(Slice),
+    /// The caller sends a slice's pages. The reply is an [`ACKNOWLEDGEMENT`]. If it `is_paced`, they come only
+    /// once the receiver reads.
+    Slice { slice: Slice, is_paced: bool },
     /// The caller sends a partition's partial result at cut `seq`. The reply is an [`ACKNOWLEDGEMENT`].
     PartialResult { reduce_task: ReduceTask, seq: u64 },
     /// Fetches retained runs for a reducer that is being rebuilt. The reply is a label within `wanted` and its digest,
@@ -57,6 +58,8 @@ pub(crate) enum PeerRequest {
     FollowFor(NodeId),
     /// The reply is whether the object store at this URL answers the receiver in time.
     ProbeStore { url: String, within: Duration },
+    /// The reply is this blob of an index, or nothing if the caller must read it from the shared store.
+    IndexBlob { name: String },
     /// The reply is the receiver's wall clock.
     Time,
     /// The reply is the receiver's load, and the memory and disk that this job takes there.

@@ -10,6 +10,7 @@ use firstlight_storage::streams::Streams;
 use firstlight_transport::{Exchange, Incoming};
 use tokio::sync::mpsc;
 
+use crate::cluster::catalog::IndexRelay;
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, PeerRequest, decode, encode};
@@ -31,6 +32,7 @@ pub(super) struct Router {
     pub(super) waitlist: Arc<WaitlistDriver>,
     pub(super) monitor: Arc<Monitor>,
     pub(super) streams: Arc<Streams>,
+    pub(super) index_relay: Arc<IndexRelay>,
     pub(super) health: Arc<HealthMonitor>,
     pub(super) exchange: Exchange,
     pub(super) lifecycle: Lifecycle,
@@ -53,7 +55,9 @@ impl Router {
         };
         self.health.on_heard(from, None);
         match decode(&header)? {
-            PeerRequest::Slice(slice) => self.spawn(self.workers.clone().receive_slice(job, slice, call)),
+            PeerRequest::Slice { slice, is_paced } => {
+                self.spawn(self.workers.clone().receive_slice(job, slice, is_paced, call))
+            }
             PeerRequest::RetainedRuns { partition, wanted } => {
                 if let Some(driver) = self.workers.get(job) {
                     self.spawn(driver.serve_retained_runs(from, partition, wanted, call));
@@ -78,6 +82,7 @@ impl Router {
                 self.spawn(key_conflicts::tell_conflict(self.streams.clone(), stream, partition, offset, call))
             }
             PeerRequest::ProbeStore { url, within } => self.spawn(store_watch::probe_for_peer(url, within, call)),
+            PeerRequest::IndexBlob { name } => self.spawn(self.index_relay.clone().serve(name, call)),
             PeerRequest::Time => self.spawn(clock::tell_time(call)),
             PeerRequest::Follow => self.spawn(coordinator::serve_follower(self.coordinators.clone(), job, call)),
         }

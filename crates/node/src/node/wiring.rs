@@ -106,6 +106,7 @@ impl Wiring {
             coordinator::collect_job_garbage(membership.clone(), records.clone()),
         );
 
+        self.catalog.relay.on_joined(membership.clone(), self.exchange.clone());
         lifecycle.spawn_vital("the checker of tables", self.catalog.clone().check_periodically(membership.clone()));
         let (catalog, membership) = (self.catalog.clone(), membership.clone());
         lifecycle.spawn_vital("the preloader of samples", async move { catalog.preload(membership).await });
@@ -134,6 +135,7 @@ impl Wiring {
             takeover: takeover.clone(),
             waitlist: runner.waitlist.clone(),
             monitor: monitor.clone(),
+            index_relay: self.catalog.relay.clone(),
             streams: self.streams.clone(),
             health: self.health.clone(),
             exchange: self.exchange.clone(),

@@ -83,16 +83,18 @@ impl Spreader {
         self.submitter.submit(id, key.is_some() || other.is_some(), user, submission, abandoned).await
     }
 
-    /// The node whose turn it is, if this one has enough jobs.
+    /// The node whose turn it is, if this one has enough jobs, or is busier than most.
     fn choose_other_node(&self) -> Option<NodeId> {
         let Submitter { membership, coordinators, under_way, .. } = &*self.submitter;
         let members = membership.members();
         let kept = (CLUSTER_JOBS_KEPT / members.sorted_ids().len().max(1)).max(JOBS_KEPT_MIN);
-        if coordinators.count() + under_way.count() < kept || self.submitter.is_leaving() {
+        let health = self.health.current();
+        let has_room = coordinators.count() + under_way.count() < kept && !health.is_busy(membership.id());
+        if has_room || self.submitter.is_leaving() {
             return None;
         }
-        let health = self.health.current();
-        let is_able = |node| health.liveness(node) == Liveness::Alive && !health.is_starved(node);
+        let is_able =
+            |node| health.liveness(node) == Liveness::Alive && !health.is_starved(node) && !health.is_busy(node);
         let able = Vec::from_iter(members.iter().filter(|it| !it.is_leaving && is_able(it.id)).map(|it| it.id));
         let turn = self.turn.fetch_add(1, Relaxed).checked_rem(able.len())?;
         Some(able[turn]).filter(|&node| node != membership.id())

@@ -41,7 +41,7 @@ pub(super) trait PageSink: Send {
 }
 
 /// A source of encoded pages.
-pub(super) trait PageSource: Send + 'static {
+pub(super) trait PageSource: Send {
     /// The next record. `None` means the true end of the run: a source that is cut short must give an error.
     fn next_record(&mut self) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send;
 }
@@ -242,6 +242,12 @@ fn store_group(group: Vec<Bytes>, writer: &mut RunWriter) -> Result<(), Transfer
 }
 
 impl PageSource for Call {
+    async fn next_record(&mut self) -> Result<Option<Bytes>, Failure> {
+        self.recv().await
+    }
+}
+
+impl PageSource for &mut Call {
     async fn next_record(&mut self) -> Result<Option<Bytes>, Failure> {
         self.recv().await
     }

@@ -88,9 +88,9 @@ impl Workers {
     }
 
     /// Receives a slice for one of this node's reducers.
-    pub(crate) async fn receive_slice(self: Arc<Self>, job: JobId, slice: Slice, call: Call) {
+    pub(crate) async fn receive_slice(self: Arc<Self>, job: JobId, slice: Slice, is_paced: bool, call: Call) {
         if let Some(driver) = self.wait_for_reducer(job, &slice).await {
-            driver.receive_slice(slice, call).await;
+            driver.receive_slice(slice, is_paced, call).await;
         }
     }
 

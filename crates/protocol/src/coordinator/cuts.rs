@@ -49,9 +49,9 @@ const HELD_BACK_MAX: Duration = Duration::from_secs(6);
 /// A first estimate is promised later than a refresh, so this much of the wait for it is not counted.
 const FIRST_ESTIMATE_GRACE: Duration = Duration::from_secs(6);
 
-/// A wide opening waits this long for its levels to be whole, before it makes a refresh of part of them. Such an estimate is
+/// On a large cluster, an opening waits this long for its levels to be whole, before it makes a refresh of part of them. That is
 /// no better than the last, and the cut that would be better must wait until it is answered.
-const WIDE_LEVEL_WAIT: Duration = Duration::from_secs(3);
+const LEVEL_WAIT: Duration = Duration::from_secs(3);
 
 /// Decides when to make the next cut, and makes it.
 pub(super) struct CutAdvancer {
@@ -148,6 +148,13 @@ impl CutAdvancer {
         now - self.last_answered > HELD_BACK_MAX
     }
 
+    /// Whether the job is to do nothing yet but make its levels whole.
+    pub(super) fn awaits_levels(&self, now: Time, state: &JobState, peers: &Peers, ramp_up: &RampUp) -> bool {
+        ramp_up.opens_on_large_cluster(state, peers)
+            && now - self.last_answered < LEVEL_WAIT
+            && !self.urging.follows_a_recovery()
+    }
+
     /// Records the last answer in the job state. Returns its verdict, if there was a new one.
     pub(super) fn record_answer(&mut self, writer: &mut StateWriter) -> Option<Verdict> {
         let verdict = self.unrecorded.take()?;
@@ -209,9 +216,7 @@ impl CutAdvancer {
 
         let has_large_output = peers.reports().any(|(_, report)| report.has_large_output);
         let is_queued = state.phase == Phase::Queued;
-        let is_level_awaited = is_wide_opening(state, peers, ramp_up)
-            && now - self.last_answered < WIDE_LEVEL_WAIT
-            && !self.urging.follows_a_recovery();
+        let is_level_awaited = self.awaits_levels(now, state, peers, ramp_up);
         let is_due = self.refresh.is_due(now) && !is_level_awaited && (!is_queued || self.urging.is_due(now, state));
         let has_too_little = offered == 0 || !lacking.is_empty();
         let wants_more = is_due && !reaches_end && !self.spec.blocking;
@@ -283,12 +288,15 @@ impl CutAdvancer {
     fn withdraw_spent_map_tasks(&self, now: Time, ramp_up: &RampUp, writer: &mut StateWriter, peers: &mut Peers) {
         let cut = writer.state().commit.cut.clone();
         let has_lost = |task: &MapTask| task.todo.spans().iter().any(|span| span.start != cut.prefix(span.map));
-        // A wide opening races nodes that are only briefly late. Leaving one would move its reducers and its cached blocks.
-        let is_forgiven = is_wide_opening(writer.state(), peers, ramp_up);
-        if self.spec.continuous.is_some() || writer.state().horizon.is_some() && !is_forgiven {
+        // Lanes are raced when a node is only briefly late. Leaving it would move its reducers and its cached blocks.
+        let is_forgiven = ramp_up.opens_on_large_cluster(writer.state(), peers);
+        if self.spec.continuous.is_some() || writer.state().horizon.is_some() {
             // Otherwise the next target frontier's chunks, or the next level's, would go to the same straggler, and be late again.
             for task in writer.state().map_tasks.iter().filter(|task| task.is_speculated() && has_lost(task)) {
-                peers.exclude(now, task.node, Reason::SlowMapping);
+                match is_forgiven {
+                    true => peers.on_race_lost(task.node),
+                    false => peers.exclude(now, task.node, Reason::SlowMapping),
+                }
             }
         }
         map_tasks::withdraw(writer, peers, |task| !task.is_recompute() && (task.todo.is_empty() || has_lost(task)));
@@ -338,10 +346,6 @@ impl CutAdvancer {
         let timeout = (now - self.started).min(self.spec.every) / 4;
         now >= *self.waiting.timeout_at.get_or_insert(now + timeout)
     }
-}
-
-fn is_wide_opening(state: &JobState, peers: &Peers, ramp_up: &RampUp) -> bool {
-    matches!(state.phase, Phase::Opening { .. }) && ramp_up.is_in_sample() && peers.is_wide()
 }
 
 fn mapping_lacks_room(state: &JobState, peers: &Peers) -> bool {

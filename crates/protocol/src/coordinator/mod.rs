@@ -15,7 +15,7 @@
 //! | `termination` | how and when the job ends |
 //! | `recovery`, `recompute`, `failures` | moving reduce tasks, recomputing lost chunks, retrying failed tasks |
 //! | `speculation`, `lane_race` | speculative runs of straggling map tasks |
-//! | `handover`, `map_tasks`, `placement` | no state: which nodes get what |
+//! | `handover`, `map_tasks`, `placement`, `lanes` | no state: which nodes get what |
 //!
 //! Which nodes are dead or slow is decided in [`crate::health`], and not here.
 
@@ -30,6 +30,7 @@ mod failures;
 pub(crate) mod fixtures;
 mod handover;
 mod lane_race;
+mod lanes;
 mod map_tasks;
 mod parcels;
 mod placement;
@@ -59,7 +60,7 @@ use self::cuts::CutAdvancer;
 use self::failures::TaskFailures;
 use self::handover::Handover;
 use self::lane_race::LaneRaces;
-pub use self::placement::{lanes_backed_by, lanes_held_by};
+pub use self::lanes::{is_small_level, lanes_cached_by};
 use self::ramp_up::{RampUp, first_horizon};
 use self::recompute::Recomputes;
 use self::recovery::Recovery;
@@ -280,7 +281,7 @@ impl Coordinator {
 
     /// When [`Coordinator::poll`] should next be called, if no event comes first.
     pub fn next_wake(&self, now: Time) -> Time {
-        self.cuts.deadlines().filter(|&at| at > now).fold(now + TICK, Time::min)
+        self.cuts.deadlines().chain(self.lane_races.deadline()).filter(|&at| at > now).fold(now + TICK, Time::min)
     }
 
     /// Decides what to do now. Call it after every batch of events.
@@ -432,7 +433,8 @@ impl Coordinator {
         let trusted = peers.trusted(now);
         let is_distrusted = |node: NodeId| trusted.binary_search(&node).is_err();
         if writer.state().reduce_tasks.is_empty() {
-            writer.edit().reduce_tasks = placement::first_reduce_tasks(spec.reducers, peers.me(), &trusted);
+            writer.edit().reduce_tasks =
+                placement::first_reduce_tasks(spec.reducers, peers.me(), &trusted, |node| peers.is_busy(node));
         }
         let why = |task: &ReduceTask| is_distrusted(task.node).then(|| peers.reason_against(now, task.node));
         recovery.move_reduce_tasks(now, writer, peers, &trusted, why);
@@ -449,9 +451,11 @@ impl Coordinator {
         }
 
         // Give out whatever now has no task.
-        map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted);
+        // On a large cluster the next levels belong on more nodes, and sending them early would delay this round's parcels.
+        let maps_ahead = !self.cuts.awaits_levels(now, writer.state(), peers, &self.ramp_up);
+        map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted, maps_ahead);
         self.recomputes.poll(now, writer, peers, recovery, &trusted);
-        if matches!(phase, Phase::Opening { .. }) && self.ramp_up.is_in_sample() {
+        if self.ramp_up.opens_on_large_cluster(writer.state(), peers) {
             self.lane_races.poll(now, spec, writer, peers, &trusted, &self.ramp_up);
         }
         // A queued job's tasks are slow by design.

@@ -4,13 +4,10 @@
 //! there. What a job suspects of a node moves only that node's maps. They spread over all the others, by rendezvous
 //! hashing with bounded loads.
 
-use std::cell::LazyCell;
-
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Label, MapId, NodeId, Scan, Span, mix};
 
 use crate::ReduceTask;
-use crate::health::peers::NARROW_NODES_MAX;
 
 /// The rendezvous weight of `node` for `key`. It ignores the incarnation, so a restarted node gets the same maps.
 pub(super) fn affinity(key: u64, node: NodeId) -> u64 {
@@ -18,11 +15,18 @@ pub(super) fn affinity(key: u64, node: NodeId) -> u64 {
 }
 
 /// Places reduce tasks round-robin. Partition 0 is on the coordinator's node, so that a small job's answer crosses no
-/// network and waits for no other node.
-pub(super) fn first_reduce_tasks(partitions: u32, coordinator: NodeId, nodes: &[NodeId]) -> Vec<ReduceTask> {
+/// network and waits for no other node. Nodes that are busy come last.
+pub(super) fn first_reduce_tasks(
+    partitions: u32,
+    coordinator: NodeId,
+    nodes: &[NodeId],
+    is_busy: impl Fn(NodeId) -> bool,
+) -> Vec<ReduceTask> {
+    let mut nodes = nodes.to_vec();
     let first = nodes.iter().position(|&node| node == coordinator).unwrap_or(0);
-    let nodes = nodes.iter().cycle().skip(first);
-    (0..partitions).zip(nodes).map(|(partition, &node)| ReduceTask::first(partition, node)).collect()
+    nodes.rotate_left(first);
+    nodes.sort_by_key(|&node| node != coordinator && is_busy(node));
+    (0..partitions).zip(nodes.iter().cycle()).map(|(partition, &node)| ReduceTask::first(partition, node)).collect()
 }
 
 /// Gives each span to the node with the highest affinity for its map, among those that are below their quota.
@@ -78,65 +82,6 @@ pub(super) fn assign_first(label: &Label, scan: &Scan, nodes: &[NodeId]) -> Vec<
 fn planned_node(scan: &Scan, map: MapId, nodes: &[NodeId]) -> Option<usize> {
     let seat = scan.seat_of(map)?;
     nodes.partition_point(|node| node.seat <= seat).checked_sub(1).filter(|&at| nodes[at].seat == seat)
-}
-
-/// The node for each of the `lanes` of a sample's level: of those that hold the lane, the next from `coordinator` on.
-///
-/// So a job opens on its coordinator and a few neighbours, and jobs with different coordinators spread over the cluster.
-/// Who holds a lane depends on the `members` alone. A lane with no `trusted` holder goes where it would without them.
-pub(super) fn place_lanes(lanes: u32, coordinator: NodeId, members: &[NodeId], trusted: &[NodeId]) -> Vec<NodeId> {
-    let nearest = |holders: &[NodeId]| {
-        let usable = holders.iter().copied().filter(|node| trusted.binary_search(node).is_ok());
-        usable.min_by_key(|node| node.seat.wrapping_sub(coordinator.seat))
-    };
-    let substitutes = LazyCell::new(|| lane_holders(lanes, trusted));
-    let place = |(lane, holders): (usize, &Vec<NodeId>)| nearest(holders).or_else(|| nearest(&substitutes[lane]));
-    lane_holders(lanes, members).iter().enumerate().map(|it| place(it).expect("every lane is held")).collect()
-}
-
-/// The same for a second run of the lanes, on one of the `others`: it goes to a lane's standby if it has no other holder.
-pub(super) fn place_lanes_again(lanes: u32, coordinator: NodeId, members: &[NodeId], others: &[NodeId]) -> Vec<NodeId> {
-    let placed = place_lanes(lanes, coordinator, members, others).into_iter().zip(lane_holders(lanes, members));
-    let standby = |holders: &[NodeId]| standby_of(holders, members).filter(|node| others.binary_search(node).is_ok());
-    placed.map(|(node, holders)| standby(&holders).filter(|_| !holders.contains(&node)).unwrap_or(node)).collect()
-}
-
-/// Which of the `lanes` of a sample's level `node` may be asked to map, and so should have in its cache. `members` must
-/// be sorted.
-pub fn lanes_held_by(node: NodeId, lanes: u32, members: &[NodeId]) -> Vec<u32> {
-    (0..).zip(lane_holders(lanes, members)).filter(|(_, holders)| holders.contains(&node)).map(|it| it.0).collect()
-}
-
-/// Likewise, the lanes that `node` may be asked to map when their only holder is late.
-pub fn lanes_backed_by(node: NodeId, lanes: u32, members: &[NodeId]) -> Vec<u32> {
-    let holders = (0..).zip(lane_holders(lanes, members));
-    holders.filter(|(_, holders)| standby_of(holders, members) == Some(node)).map(|it| it.0).collect()
-}
-
-/// On a cluster that is large enough for a wide job, a lane with one holder is also cached by the next member.
-fn standby_of(holders: &[NodeId], members: &[NodeId]) -> Option<NodeId> {
-    let [holder] = holders else { return None };
-    (members.len() > NARROW_NODES_MAX).then(|| members[members.partition_point(|node| node <= holder) % members.len()])
-}
-
-/// The nodes that hold each lane. With more nodes than lanes each node holds one, and otherwise each lane has one node.
-/// A change of members moves few lanes.
-fn lane_holders(lanes: u32, nodes: &[NodeId]) -> Vec<Vec<NodeId>> {
-    let mut holders = vec![Vec::new(); lanes as usize];
-    if nodes.len() <= holders.len() {
-        for (node, label) in assign_by_affinity(&whole_maps(lanes), nodes) {
-            label.spans().iter().for_each(|span| holders[span.map as usize].push(node));
-        }
-        return holders;
-    }
-    // Widths are powers of two. So the nearest holder of a lane is also the nearest of one lane of the next level, and
-    // a job that widens keeps the nodes that it has.
-    nodes.iter().for_each(|&node| holders[(node.seat % lanes) as usize].push(node));
-    while let Some(unheld) = holders.iter().position(Vec::is_empty) {
-        let spare = holders.iter_mut().max_by_key(|holders| holders.len()).and_then(Vec::pop);
-        holders[unheld].extend(spare);
-    }
-    holders
 }
 
 /// Every chunk that the first `maps` could have.
@@ -206,49 +151,14 @@ mod tests {
     }
 
     #[test]
-    fn a_level_is_spread_evenly_over_its_coordinator_and_nodes_that_hold_its_lanes() {
-        for (count, lanes) in [(1, 4), (3, 4), (4, 16), (5, 4), (17, 16), (400, 4), (400, 32)] {
-            let mut nodes = Vec::from_iter((0..count).map(|it| NodeId { seat: mix(1, it) as u32, incarnation: 1 }));
-            nodes.sort_unstable();
-            for &coordinator in nodes.iter().take(20) {
-                let placed = place_lanes(lanes, coordinator, &nodes, &nodes);
-                assert!(placed.contains(&coordinator));
-                for (lane, &node) in (0..).zip(&placed) {
-                    let held = lanes_held_by(node, lanes, &nodes);
-                    assert!(held.contains(&lane) && held.len() as u32 <= lanes.div_ceil(count as u32));
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn on_a_large_cluster_a_second_run_of_any_lane_finds_it_cached() {
-        let mut members = Vec::from_iter((0..100).map(|it| NodeId { seat: mix(1, it) as u32, incarnation: 1 }));
-        members.sort_unstable();
-        for lanes in [4, 64, 256] {
-            for (lane, late) in (0..).zip(place_lanes(lanes, members[0], &members, &members)).step_by(5) {
-                let others = Vec::from_iter(members.iter().copied().filter(|&node| node != late));
-                let racer = place_lanes_again(lanes, members[0], &members, &others)[lane as usize];
-                let cached = [lanes_held_by, lanes_backed_by].map(|lanes_of| lanes_of(racer, lanes, &members));
-                assert!(racer != late && cached.concat().contains(&lane), "lane {lane} of {lanes}");
-            }
-        }
-    }
-
-    #[test]
-    fn suspecting_a_node_moves_only_its_own_maps_and_lanes() {
+    fn suspecting_a_node_moves_only_its_own_maps() {
         let members = nodes(64);
-        let (suspect, trusted) = (members[0], &members[1..]);
+        let trusted = &members[1..];
         let scan = Scan::new(1, 512, 0..50_000).placed_on(&Placement::new(members.iter().map(|node| (node.seat, 4))));
         let all = scan.end().label();
         let (before, after) = (assign_first(&all, &scan, &members), assign_first(&all, &scan, trusted));
         assert!(before[1..].iter().zip(&after).all(|((_, old), (_, new))| old.minus(new).is_empty()));
         assert_eq!(after.iter().map(|(_, chunks)| chunks.len()).sum::<u64>(), 50_000);
-
-        for lanes in [4, 32, 64, 1024] {
-            let [before, after] = [&members[..], trusted].map(|it| place_lanes(lanes, members[5], &members, it));
-            assert!(before.iter().zip(&after).all(|(&old, &new)| new != suspect && (old == new || old == suspect)));
-        }
     }
 
     #[test]

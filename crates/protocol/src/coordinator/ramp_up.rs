@@ -9,7 +9,7 @@
 //! | The horizon is | the end of a level | a number of blocks |
 //! | A job has one | on any cluster, until the sample ends | only while it spares most nodes of a large cluster |
 //! | Map tasks are given out | level by level, so each lies wholly on one side of it | all at once |
-//! | Past the horizon | nodes that are in the job already use their spare time | nothing is mapped |
+//! | Past the horizon | the job's nodes use their spare time, but on a large cluster not at first | nothing is mapped |
 //!
 //! `journal/35-the-opening.md` and `journal/77-pacing-a-job-by-its-answers.md` have the measurements.
 
@@ -56,6 +56,11 @@ impl RampUp {
     /// Whether the horizon is the end of one of the sample's levels.
     pub(super) fn is_in_sample(&self) -> bool {
         self.is_under_way() && self.spec.opens_with_sample()
+    }
+
+    /// Whether the job is opening on its sample, among so many nodes that every lane can be raced.
+    pub(super) fn opens_on_large_cluster(&self, state: &JobState, peers: &Peers) -> bool {
+        matches!(state.phase, Phase::Opening { .. }) && self.is_in_sample() && peers.is_in_large_cluster()
     }
 
     /// Whether the next answer waits for `task`.

@@ -15,6 +15,7 @@ use firstlight_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::isolation::Isolation;
+use super::loads::LoadSurvey;
 use super::vitals::Peaks;
 use super::witnesses::Inquiry;
 use super::{Health, Liveness, Reason, STARVED_SLOWDOWN_MIN, TICK, Timeouts, Vitals};
@@ -78,6 +79,7 @@ pub struct Detector {
     /// The watched peers, and this node itself, which is never quiet but may be starved.
     probes: BTreeMap<NodeId, Probe>,
     isolation: Isolation,
+    loads: LoadSurvey,
     health: Arc<Health>,
 }
 
@@ -105,8 +107,8 @@ impl Detector {
     /// The detector of node `me`, which has just started.
     pub fn new(now: Time, me: NodeId, timeouts: Timeouts) -> Detector {
         let health = Arc::new(Health { timeouts, ..Health::default() });
-        let (peaks, probes, isolation) = Default::default();
-        Detector { me, last_tick: now, peaks, probes, isolation, health }
+        let (peaks, probes, isolation, loads) = Default::default();
+        Detector { me, last_tick: now, peaks, probes, isolation, loads, health }
     }
 
     /// The verdicts as of the last tick.
@@ -120,6 +122,13 @@ impl Detector {
         probe.silence = Silence::default();
         probe.vitals = vitals.or(probe.vitals);
         self.isolation.on_heard(from);
+        vitals.inspect(|vitals| self.loads.on_heard(from, vitals.busy_percent));
+    }
+
+    /// Call this every [`TICK`], with the share of it for which the compute threads had work. Returns the members to ping for
+    /// their loads. `members` must be sorted.
+    pub fn survey_loads(&mut self, now: Time, members: &[NodeId], busy_share: f64) -> Vec<NodeId> {
+        self.loads.on_tick(now, members, self.me, busy_share)
     }
 
     /// A peer's machine has refused a connection.
@@ -159,7 +168,7 @@ impl Detector {
         jobs: u32,
     ) -> Findings {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
-        let own_vitals = self.peaks.on_tick(gap, slowdown, jobs);
+        let own_vitals = self.peaks.on_tick(gap, slowdown, jobs, self.loads.own_percent());
         let timeouts = self.health.timeouts;
         let is_member = |node: NodeId| members.binary_search(&node).is_ok();
 
@@ -172,8 +181,8 @@ impl Detector {
         self.on_heard(self.me, Some(own_vitals));
 
         let vitals = self.probes.iter().filter_map(|(&node, probe)| Some((node, probe.vitals?))).collect();
-        let median_slowdown = self.median_slowdown();
-        let mut health = Health { timeouts, own_vitals, vitals, median_slowdown, ..Health::default() };
+        let (median_slowdown, busy) = (self.median_slowdown(), self.loads.busy_nodes());
+        let mut health = Health { timeouts, own_vitals, vitals, median_slowdown, busy, ..Health::default() };
         let on_time = health.vitals.values().filter(|vitals| vitals.stretch == 1).count();
         let is_alone_late = own_vitals.stretch >= LATE_STRETCH && 2 * on_time > health.vitals.len();
         let mut findings = Findings::default();

@@ -22,12 +22,14 @@
 //! | `detector`, `witnesses` | a node | which peers are dead or starved |
 //! | `isolation` | a node | whether it is itself cut off from most peers |
 //! | `vitals` | a node | what it tells others of its own load |
+//! | `loads` | a node | which members of a large cluster are busier than most |
 //! | `peers` | a job | which nodes are trusted with its tasks |
 //! | `map_rate`, `stragglers`, `budget` | a job | which nodes hold it up, and how many it may leave |
 
 mod budget;
 mod detector;
 mod isolation;
+mod loads;
 pub(crate) mod map_rate;
 pub(crate) mod peers;
 pub(crate) mod stragglers;
@@ -82,6 +84,7 @@ pub struct Health {
     /// The suspected peers that a witness cannot reach either.
     confirmed: BTreeSet<NodeId>,
     starved: BTreeSet<NodeId>,
+    busy: BTreeSet<NodeId>,
     /// The peers whose reply to a ping on behalf of this node's clients is late, with no allowance for load.
     unanswering: BTreeSet<NodeId>,
     /// Whether most peers are among those.
@@ -147,6 +150,11 @@ impl Health {
     /// Whether `node` gets far less of the processor time that it asks for than most nodes do.
     pub fn is_starved(&self, node: NodeId) -> bool {
         self.starved.contains(&node)
+    }
+
+    /// Whether `node` has lately had far more work than most members of a large cluster.
+    pub fn is_busy(&self, node: NodeId) -> bool {
+        self.busy.contains(&node)
     }
 
     /// How many times longer than usual a message to or from `node` may take, because one of the two ends is running

@@ -21,6 +21,11 @@ const DEPARTED_MAX: usize = 16;
 /// A job on more nodes than this is wide.
 pub(crate) const NARROW_NODES_MAX: usize = 16;
 
+/// Whether a cluster of so many `members` has room for a wide job, and so many nodes that one is nearly always late.
+pub fn is_large_cluster(members: usize) -> bool {
+    members > NARROW_NODES_MAX
+}
+
 /// The latest report of each node, and the job's trust in it.
 pub(crate) struct Peers {
     me: NodeId,
@@ -48,6 +53,7 @@ struct Peer {
     unconfirmed: Option<(u64, Time)>,
     /// Whether the node was last told that it has nothing to map or reduce.
     is_without_tasks: bool,
+    has_lost_a_race: bool,
     exclusions: u32,
     /// Until when the node is given no work, and why.
     exclusion: Option<(Time, Reason)>,
@@ -313,6 +319,20 @@ impl Peers {
     /// Whether the job has so many nodes that a message for each is a burden on its coordinator.
     pub(crate) fn is_wide(&self) -> bool {
         self.peers.values().filter(|peer| peer.is_enlisted).count() > NARROW_NODES_MAX
+    }
+
+    pub(crate) fn is_in_large_cluster(&self) -> bool {
+        is_large_cluster(self.peers.values().filter(|peer| peer.is_member).count())
+    }
+
+    /// Other nodes have mapped the lanes of `node` before it did.
+    pub(crate) fn on_race_lost(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.has_lost_a_race = true);
+    }
+
+    /// Whether work that an answer waits for had better go to another node.
+    pub(crate) fn is_busy(&self, node: NodeId) -> bool {
+        self.health.is_busy(node) || self.peers.get(&node).is_some_and(|peer| peer.has_lost_a_race)
     }
 
     /// The nodes that are heard from, and may have retained parcels for a rebuild.

@@ -96,7 +96,7 @@ fn a_pause_of_the_observer_is_blamed_on_nobody() {
 #[test]
 fn a_node_is_starved_only_if_most_others_are_not_and_then_has_no_allowance() {
     let mut observer = Observer::new(Timeouts::default());
-    observer.vitals.values_mut().for_each(|vitals| *vitals = Vitals { slowdown: 8, jobs: 3, stretch: 1 });
+    observer.vitals.values_mut().for_each(|vitals| *vitals = Vitals { slowdown: 8, jobs: 3, ..Vitals::default() });
     observer.run(5000, TICK);
     assert_eq!((observer.verdicts.len(), observer.detector.health().allowance(node(1))), (0, 24));
 
@@ -159,7 +159,7 @@ fn a_node_that_runs_for_a_twentieth_of_each_second_is_found_starved_in_the_time_
 fn a_peer_that_paused_once_is_not_found_starved() {
     let mut observer = Observer::new(Timeouts::default());
     observer.run(1000, TICK);
-    observer.detector.on_heard(node(1), Some(Vitals { slowdown: 15, jobs: 1, stretch: STRETCH_MAX }));
+    observer.detector.on_heard(node(1), Some(Vitals { slowdown: 15, stretch: STRETCH_MAX, ..Vitals::default() }));
     observer.run(10_000, TICK);
     assert_eq!(observer.verdicts, []);
 }

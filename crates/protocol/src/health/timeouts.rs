@@ -32,7 +32,7 @@ pub struct Timeouts {
     pub starvation: Duration,
     /// No chunk, slice, fetch or partial result counts as slow before this.
     pub straggler: Duration,
-    /// Once most nodes have mapped their lanes of a sample, the rest have this long before other holders race them.
+    /// Once half of the nodes have mapped their lanes of a sample, the rest have half this long before others race them.
     pub lane: Duration,
     /// No run of a stage counts as slow before this.
     pub stage: Duration,

@@ -32,11 +32,13 @@ pub struct Vitals {
     pub jobs: u32,
     /// One if the node's timers fire on time, and more the later they are. Its messages are then as late.
     pub stretch: u32,
+    /// For how much of about the last half minute its compute threads have had work.
+    pub busy_percent: u8,
 }
 
 impl Default for Vitals {
     fn default() -> Vitals {
-        Vitals { slowdown: 0, jobs: 1, stretch: 1 }
+        Vitals { slowdown: 0, jobs: 1, stretch: 1, busy_percent: 0 }
     }
 }
 
@@ -49,13 +51,13 @@ pub(super) struct Peaks {
 
 impl Peaks {
     /// Takes the readings of a tick that came `gap` after the one before.
-    pub(super) fn on_tick(&mut self, gap: Duration, slowdown: u32, jobs: u32) -> Vitals {
+    pub(super) fn on_tick(&mut self, gap: Duration, slowdown: u32, jobs: u32, busy_percent: u8) -> Vitals {
         let decay = 0.5f64.powf(gap.div_duration_f64(PEAK_HALF_LIFE));
         let lateness = gap.saturating_sub(TICK).min(LATENESS_PER_STRETCH * (STRETCH_MAX - 1));
         self.jobs = (self.jobs * decay).max(jobs.into());
         self.lateness = self.lateness.mul_f64(decay).max(lateness);
         let stretch = 1 + self.lateness.div_duration_f64(LATENESS_PER_STRETCH) as u32;
-        Vitals { slowdown, jobs: (self.jobs as u32).max(1), stretch }
+        Vitals { slowdown, jobs: (self.jobs as u32).max(1), stretch, busy_percent }
     }
 }
 

@@ -15,6 +15,10 @@ const COST_GRAIN: Duration = Duration::from_millis(50);
 /// A job that waits for its first estimate goes ahead of those that have one, unless it costs this many doublings more.
 pub(super) const FIRST_ESTIMATE_RANKS: u32 = 2;
 
+/// While an opening has something to send, receive or merge here, it counts as no wider than this. The rest of its nodes have
+/// done their work, and are waiting for this one.
+const ANSWERING_WIDTH_MAX: u32 = 4;
+
 /// An answer that has had this much of the refreshes' time goes behind the others, whatever its deadline,
 const CHEAP_REFRESH_MAX: Duration = Duration::from_secs(2);
 /// and after this much it goes on only in its job's own class, unless the job is continuous.
@@ -161,7 +165,9 @@ impl<E> JobEntry<E> {
 
     /// The job's rank among the openings.
     pub(super) fn rank(&self) -> u32 {
-        let doublings = (1 + self.cost().as_micros() * u128::from(self.demand.width) / COST_GRAIN.as_micros()).ilog2();
+        let has_answer_tasks = !self.brief_tasks.is_empty() || !self.answer_tasks.is_empty();
+        let width = self.demand.width.min(if has_answer_tasks { ANSWERING_WIDTH_MAX } else { u32::MAX });
+        let doublings = (1 + self.cost().as_micros() * u128::from(width) / COST_GRAIN.as_micros()).ilog2();
         doublings + FIRST_ESTIMATE_RANKS * u32::from(self.demand.has_estimate)
     }
 

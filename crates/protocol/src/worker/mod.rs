@@ -26,6 +26,7 @@ pub use self::stage_input::Pulled;
 use self::stages::StageRunner;
 pub use self::stages::{Gathered, StageResult};
 use crate::health::map_rate::MapClock;
+use crate::health::peers::NARROW_NODES_MAX;
 use crate::spec::REPORT_PERIOD;
 use crate::{
     Assignment, ChunkTotals, Commit, Costs, Digest, Health, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report,
@@ -224,12 +225,15 @@ pub struct Worker<D> {
     last_report: Report,
     /// Whether the next report is to be sent even if it repeats the last, which may have been lost.
     must_repeat_report: bool,
+    /// `ZERO` for at once, and `MAX` for a time that the first poll sets.
     report_due: Time,
 }
 
 impl<D: Clone> Worker<D> {
     /// A worker that has just received its first assignment, on a node with so many compute `threads`.
     pub fn new(me: NodeId, threads: u32, spec: Arc<JobSpec>, assignment: Assignment) -> Self {
+        // The mapper of a wide opening will soon have an offer, which confirms its assignment as well.
+        let may_wait = assignment.horizon.is_some() && assignment.width as usize > NARROW_NODES_MAX;
         let mut worker = Worker {
             me,
             assignment,
@@ -247,7 +251,7 @@ impl<D: Clone> Worker<D> {
             costs: Costs::default(),
             last_report: Report::default(),
             must_repeat_report: true,
-            report_due: Time::ZERO,
+            report_due: if may_wait { Time::MAX } else { Time::ZERO },
         };
         worker.apply_assignment();
         worker
@@ -445,6 +449,9 @@ impl<D: Clone> Worker<D> {
             self.give_up(Task::ReduceTask(reduce_task), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
         }
         self.stages.poll(now, &self.assignment, &self.reducers, &mut actions);
+        if self.report_due == Time::MAX {
+            self.report_due = now + REPORT_PERIOD / 2;
+        }
         if must_report || now >= self.report_due {
             let (to, is_urgent) = (self.assignment.coordinator, must_report || self.report_due == Time::ZERO);
             self.report_due = now + REPORT_PERIOD * self.health.own_vitals().stretch;

@@ -104,7 +104,7 @@ impl Cluster {
         for node in self.members.clone() {
             self.poll_waitlist(node);
             let jobs = self.tick_workers(node).max(1);
-            self.detector.on_heard(node, Some(Vitals { slowdown: 1, jobs, stretch: 1 }));
+            self.detector.on_heard(node, Some(Vitals { slowdown: 1, jobs, ..Vitals::default() }));
         }
         let watched = Watchlist { nodes: self.members.iter().copied().collect(), ..Watchlist::default() };
         self.detector.on_tick(self.now, &self.members, &watched, 1, 1);

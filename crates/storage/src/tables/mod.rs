@@ -64,8 +64,8 @@ pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
     BlockLists, BuildOutput, Census, DrawnRows, EXAMINED_ROWS, ListDesign, ListFile, ListWriter, Ranks, Sample,
-    SampleCoverage, SampleDesign, SampleFile, SampleSelection, SampleWriter, SampledRow, Screen, Segment,
-    SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
+    SampleBlockName, SampleCoverage, SampleDesign, SampleFile, SampleSelection, SampleWriter, SampledRow, Screen,
+    Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
 pub use self::scan_batch::{ScanBatch, ScanColumn};
 pub use self::seal::finish_sealed;

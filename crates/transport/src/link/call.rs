@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_model::Failure;
+use firstlight_model::{Failure, NodeId};
 
 use super::Link;
 use crate::frame::CallId;
@@ -24,6 +24,18 @@ pub struct Call {
 impl Call {
     pub(super) fn new(link: Arc<Link>, id: CallId) -> Self {
         Self { sender: CallSender { link: link.clone(), id }, receiver: CallReceiver { link, id } }
+    }
+
+    /// The node at the other end.
+    pub fn peer(&self) -> NodeId {
+        self.sender.link.peer
+    }
+
+    /// The same call, on which nothing leaves until the peer has begun to read. That costs a round trip, and lets a busy peer
+    /// choose when to take the data in.
+    pub fn paced(self) -> Self {
+        self.sender.link.pace(self.sender.id);
+        self
     }
 
     /// See [`CallSender::send`].

@@ -138,6 +138,10 @@ impl Link {
         Call::new(link, CallId::opened_here(0))
     }
 
+    pub(crate) fn pace(&self, call: CallId) {
+        self.state.lock().outbox.pace(call);
+    }
+
     pub(crate) fn queue_data(&self, call: CallId, message: Bytes) -> Result<(), Failure> {
         if message.len() > MAX_DATA_BYTES {
             return Err(self.too_large(&message, MAX_DATA_BYTES));

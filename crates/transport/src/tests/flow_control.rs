@@ -68,3 +68,13 @@ fn a_large_message_waits_until_it_is_asked_for() {
     outbox.on_credit(call, 1);
     assert_eq!(drain(&mut outbox).len(), 2 * JOB_WINDOW_BYTES / MAX_FRAGMENT_BYTES);
 }
+
+#[test]
+fn a_paced_call_uses_its_window_only_once_the_peer_reads() {
+    let mut outbox = Outbox::default();
+    let call = queue(&mut outbox, 0, 1, 3, 1000);
+    outbox.pace(call);
+    assert_eq!(drain(&mut outbox), []);
+    outbox.on_credit(call, 1);
+    assert_eq!(drain(&mut outbox), [call; 3]);
+}

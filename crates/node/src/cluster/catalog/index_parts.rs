@@ -7,13 +7,12 @@ use std::sync::{Arc, Weak, mpsc};
 
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{IndexRoot, Part, PartId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
-use super::run_blocking;
+use super::{IndexRelay, run_blocking};
 use crate::cluster::blobs;
 
 /// Where the parts are in the shared store.
@@ -23,7 +22,7 @@ const REQUESTS_AT_ONCE: usize = 16;
 const REMEMBERED_ROOTS: usize = 1 << 16;
 
 pub(crate) struct IndexParts {
-    store: SharedStore,
+    relay: Arc<IndexRelay>,
     /// The parts that some version on this node holds.
     loaded: Mutex<HashMap<PartId, Weak<Part>>>,
     /// The blobs that are known to list no parts, which garbage collection need not read again.
@@ -31,8 +30,8 @@ pub(crate) struct IndexParts {
 }
 
 impl IndexParts {
-    pub(super) fn new(store: SharedStore) -> IndexParts {
-        IndexParts { store, loaded: Mutex::default(), whole_indexes: Cache::new(REMEMBERED_ROOTS) }
+    pub(super) fn new(relay: Arc<IndexRelay>) -> IndexParts {
+        IndexParts { relay, loaded: Mutex::default(), whole_indexes: Cache::new(REMEMBERED_ROOTS) }
     }
 
     /// Stores those of `parts` that are not among the `stored` ones.
@@ -40,7 +39,7 @@ impl IndexParts {
         let stored = HashSet::<_>::from_iter(stored.iter().map(|part| part.id()));
         let put = async |part: Arc<Part>| {
             let name = part_name(part.id());
-            blobs::put(&self.store, &name, run_blocking(move || Ok(part.to_bytes())).await?).await
+            self.relay.put(&name, run_blocking(move || Ok(part.to_bytes())).await?).await
         };
         several_at_once(parts.iter().filter(|part| !stored.contains(&part.id())).cloned().map(put).collect()).await?;
         self.share(parts);
@@ -60,7 +59,7 @@ impl IndexParts {
         let decode = run_blocking(move || fetched.iter().map(|bytes| Part::from_bytes(&bytes)).collect());
         let fetch = async move {
             let get = async |id: PartId| {
-                read_index_blob(&self.store, table, &part_name(id)).await.map(|bytes| drop(sender.send(bytes)))
+                read_index_blob(&self.relay, table, &part_name(id)).await.map(|bytes| drop(sender.send(bytes)))
             };
             several_at_once(missing.into_iter().map(get).collect()).await
         };
@@ -74,7 +73,7 @@ impl IndexParts {
     pub(crate) async fn listed_by(&self, roots: Vec<String>) -> Result<Vec<String>, Failure> {
         let listed = Mutex::new(HashSet::new());
         let read = async |root: String| {
-            let parts = match blobs::get_twice(&self.store, &root).await {
+            let parts = match blobs::get_twice(self.relay.store(), &root).await {
                 // No node can load this version again, with or without its parts.
                 Ok(None) | Err(Failure::Damaged(_)) => return Ok(()),
                 Ok(Some(bytes)) => IndexRoot::parts_beside(&bytes)?,
@@ -101,11 +100,11 @@ impl IndexParts {
 }
 
 /// Reads the root or a part of the index of `table`.
-pub(super) async fn read_index_blob(store: &SharedStore, table: &str, blob: &str) -> Result<Bytes, Failure> {
+pub(super) async fn read_index_blob(relay: &IndexRelay, table: &str, blob: &str) -> Result<Bytes, Failure> {
     let lost = |how| {
         Failure::Permanent(format!("the index of table {table} is {how} the store; run `firstlight table add` again"))
     };
-    match Box::pin(blobs::get_twice(store, blob)).await {
+    match relay.get(blob).await {
         Err(Failure::Damaged(_)) => Err(lost("damaged in")),
         read => read?.ok_or_else(|| lost("gone from")),
     }

@@ -95,12 +95,12 @@ impl Catalog {
             Box::pin(self.index_parts.store(parts, stored)).await?;
             table = Table::from_parts(IndexRoot::from_bytes(&root)?, parts.to_vec())?;
         }
-        blobs::put(&self.store, &index_name(table.version()), root).await?;
+        self.relay.put(&index_name(table.version()), root).await?;
         self.indexes.get_or_insert_async(&(table.version(), Vec::new()), async { Ok(self.attach_caches(table)) }).await
     }
 
     async fn load_index(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
-        let bytes = read_index_blob(&self.store, name, &index_name(version)).await?;
+        let bytes = read_index_blob(&self.relay, name, &index_name(version)).await?;
         if let Some(recipe) = TableSnapshot::from_bytes(&bytes)? {
             return Ok(self.attach_caches(self.streams.table(&recipe).await?));
         }

@@ -10,7 +10,7 @@
 //! | `saved`, `directory` | stores the views and tables that users save, with their names and owners |
 //! | `following`, `source_record` | compares a table with its source, and publishes new versions |
 //! | `periodic_checks` | has one node do that for every table |
-//! | `indexes`, `index_parts`, `caches`, `preload` | stores, loads and caches versions |
+//! | `indexes`, `index_parts`, `index_relay`, `caches`, `preload` | stores, loads and caches versions |
 //! | `samples`, `sample_record`, `pinned_indexes` | records tables' samples |
 //! | `id_samples` | chooses a table's ids, and records their samples |
 
@@ -21,6 +21,7 @@ mod directory;
 mod following;
 mod id_samples;
 mod index_parts;
+mod index_relay;
 mod indexes;
 mod lookup;
 mod names;
@@ -59,6 +60,7 @@ pub(crate) use self::following::Succession;
 use self::id_samples::IdSamples;
 pub(crate) use self::index_parts::INDEX_PARTS;
 use self::index_parts::IndexParts;
+pub(crate) use self::index_relay::IndexRelay;
 use self::indexes::run_blocking;
 pub(crate) use self::indexes::{INDEXES, index_name};
 pub(crate) use self::lookup::LatestTables;
@@ -109,6 +111,7 @@ impl CatalogEntry {
 pub(crate) struct Catalog {
     meta: MetaStore,
     store: SharedStore,
+    pub(crate) relay: Arc<IndexRelay>,
     streams: Arc<Streams>,
     /// By the version of a table's files, and the segments of its sample. A table with a sample shares its own index
     /// with the same table without one.
@@ -140,11 +143,13 @@ impl Catalog {
         cache: Arc<DiskCache>,
         saved_bytes_max: u64,
     ) -> Catalog {
+        let relay = Arc::new(IndexRelay::new(store.clone()));
         Catalog {
             resident: Mutex::default(),
-            index_parts: IndexParts::new(store.clone()),
+            index_parts: IndexParts::new(relay.clone()),
             meta,
             store,
+            relay,
             streams,
             indexes: IndexSize(index_bytes).cache(),
             segments: IndexSize(index_bytes / 2).cache(),

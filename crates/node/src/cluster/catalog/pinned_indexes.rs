@@ -41,7 +41,10 @@ impl Catalog {
                 }
             }
         });
-        _ = self.store.unless_away(async { Ok(tokio::time::timeout(COPY_WAIT_MAX, copying).await) }).await;
+        // On a large cluster most submits are their node's first with some segment, and peers have the index meanwhile.
+        if !self.relay.is_in_use() {
+            _ = self.store.unless_away(async { Ok(tokio::time::timeout(COPY_WAIT_MAX, copying).await) }).await;
+        }
     }
 }
 

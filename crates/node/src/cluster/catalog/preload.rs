@@ -7,11 +7,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use firstlight_model::stored::decode;
-use firstlight_model::{BlockId, Failure, NodeId, PinnedTable, SampleLevel};
-use firstlight_protocol::{lanes_backed_by, lanes_held_by};
+use firstlight_model::{BlockId, Failure, NodeId, PinnedTable};
+use firstlight_protocol::{is_small_level, lanes_cached_by};
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::retry::retry_transient;
-use firstlight_storage::tables::Sample;
+use firstlight_storage::tables::{Sample, SampleBlockName};
 use futures::future::{OptionFuture, join_all};
 use tokio::time::{sleep, timeout};
 
@@ -54,8 +54,8 @@ impl Catalog {
     pub(crate) async fn preload(&self, membership: Membership) {
         let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
         let mut members = membership.changes();
-        // By table, the version that was last seen, and the blocks of its sample that have been fetched.
-        let mut loaded: HashMap<String, (PinnedTable, HashSet<BlockId>)> = HashMap::new();
+        // By table, the blocks of its sample that have been fetched. A new version has most of the same ones.
+        let mut loaded: HashMap<String, HashSet<SampleBlockName>> = HashMap::new();
         loop {
             let listing = listings.borrow_and_update().clone();
             let mut nodes = members.borrow_and_update().ids();
@@ -66,7 +66,7 @@ impl Catalog {
                 if nodes.is_empty() || pin.sample.is_empty() && entry.summary.blocks < PRELOADED_BLOCKS {
                     continue;
                 }
-                let mut fetched = former.remove(&pin.name).filter(|it| it.0 == pin).map(|it| it.1).unwrap_or_default();
+                let mut fetched = former.remove(&pin.name).unwrap_or_default();
                 if let Err(failure) = self.preload_table(&pin, membership.id(), &nodes, &mut fetched).await {
                     tracing::warn!(table = pin.name, %failure, "cannot load a table ahead of its use");
                 }
@@ -81,7 +81,7 @@ impl Catalog {
                         resident.extend(table.map(|table| (key, table)));
                     }
                 }
-                loaded.insert(pin.name.clone(), (pin, fetched));
+                loaded.insert(pin.name, fetched);
             }
             *self.resident.lock() = resident;
             tokio::select! {
@@ -97,7 +97,7 @@ impl Catalog {
         pin: &PinnedTable,
         me: NodeId,
         nodes: &[NodeId],
-        fetched: &mut HashSet<BlockId>,
+        fetched: &mut HashSet<SampleBlockName>,
     ) -> Result<(), Failure> {
         let table = self.table(pin).await?;
         let Some(sample) = table.sample().filter(|sample| sample.files().is_remote()) else { return Ok(()) };
@@ -105,11 +105,13 @@ impl Catalog {
         let (least, most) = PRELOADED_SAMPLE_BYTES.into_inner();
         let bytes = (self.cache.capacity_bytes() / PRELOADED_CACHE_PARTS).clamp(least, most);
         let mut missing = blocks_to_hold(sample, me, nodes, bytes);
-        missing.retain(|block| !fetched.contains(block));
+        let wanted = HashSet::<_>::from_iter(missing.iter().map(|&block| sample.name_of(block)));
+        fetched.retain(|name| wanted.contains(name));
+        missing.retain(|&block| !fetched.contains(&sample.name_of(block)));
         for &block in &missing {
             let fetch = OptionFuture::from(sample.files().fetch(block, &columns));
             with_urgency(Priority::Bulk, fetch).await.transpose()?;
-            fetched.insert(block);
+            fetched.insert(sample.name_of(block));
         }
         if !missing.is_empty() {
             tracing::info!(table = pin.name, blocks = missing.len(), "preloaded the low levels of a sample");
@@ -118,18 +120,21 @@ impl Catalog {
     }
 }
 
-/// All of the lowest level, from which queries are planned, then this node's lanes, and then those that it stands by for,
-/// as far as they fit in so many `bytes`.
+/// All of the lowest level, from which queries are planned, and then this node's lanes, as far as they fit in so many `bytes`.
+/// The lanes of large levels that it only stands by for come last.
 fn blocks_to_hold(sample: &Sample, me: NodeId, nodes: &[NodeId], bytes: u64) -> Vec<BlockId> {
     let (files, levels) = (sample.files(), sample.levels_from(0));
-    let lanes = [lanes_held_by, lanes_backed_by].into_iter().flat_map(|lanes_of| {
-        let own = move |level: &SampleLevel| lanes_of(me, level.lanes(), nodes).into_iter();
-        levels.iter().skip(1).flat_map(move |level| own(level).flat_map(|lane| level.blocks_in(lane)))
-    });
+    let (mut first, mut last) = (Vec::new(), Vec::new());
+    for level in levels.iter().skip(1) {
+        let (held, backed) = lanes_cached_by(me, level.lanes(), nodes);
+        let blocks_in = |lanes: Vec<u32>| lanes.into_iter().flat_map(|lane| level.blocks_in(lane));
+        first.extend(blocks_in(held));
+        if is_small_level(level.blocks.len(), nodes) { &mut first } else { &mut last }.extend(blocks_in(backed));
+    }
     let mut rows_left = bytes as f64 * files.total_weight() as f64 / sample.bytes() as f64;
     let fits = |&block: &BlockId| {
         rows_left -= files.weight(block) as f64;
         rows_left >= 0.0
     };
-    levels.iter().take(1).flat_map(|level| level.blocks.clone()).chain(lanes).take_while(fits).collect()
+    levels.iter().take(1).flat_map(|level| level.blocks.clone()).chain(first).chain(last).take_while(fits).collect()
 }

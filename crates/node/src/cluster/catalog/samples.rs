@@ -22,7 +22,6 @@ use tokio::sync::watch;
 use super::sample_record::{BuildStatus, SampleRecord};
 use super::source_record::SourceRecord;
 use super::{Catalog, CatalogEntry, PREFIX, index_name, pinned_index_name, run_blocking};
-use crate::cluster::blobs;
 
 /// Where samples' files are in the shared store. Each segment has a folder, which is named after its build.
 pub(crate) const SAMPLES: &str = "samples";
@@ -221,7 +220,7 @@ impl Catalog {
         }
         let (source, design) = (input.clone(), table.sample.design.clone());
         let (segment, bytes) = run_blocking(move || Segment::index(job, &source, design, &blocks, output)).await?;
-        blobs::put(&self.store, &index_name(segment.id().index), bytes).await?;
+        self.relay.put(&index_name(segment.id().index), bytes).await?;
         let segment = self.segments.get_or_insert_with(&segment.id(), || Ok::<_, Failure>(Arc::new(segment)))?;
         self.change_sample(table, &SampleChange::Built { job, input, segment }).await
     }
@@ -327,7 +326,7 @@ impl Catalog {
     pub(super) async fn segment(&self, id: SegmentId) -> Result<Arc<Segment>, Failure> {
         let load = async {
             let lost = || Failure::Permanent("the index of a table's sample is lost; run the job again".to_owned());
-            let read = async |name: String| match blobs::get(&self.store, &name).await {
+            let read = async |name: String| match self.relay.get(&name).await {
                 Err(Failure::Damaged(_)) => Ok(None),
                 outcome => outcome,
             };

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use firstlight_compute::runs::Snapshot;
 use firstlight_model::{Failure, Label, NodeId, Partition};
 use firstlight_protocol::{
-    Commit, Delivery, Digest, FetchSource, Gathered, ParcelId, Piece, Pull, Pulled, ReduceTask, Report, Slice,
+    Class, Commit, Delivery, Digest, FetchSource, Gathered, ParcelId, Piece, Pull, Pulled, ReduceTask, Report, Slice,
     StageRun, WorkerAction,
 };
 use firstlight_transport::Call;
@@ -61,7 +61,8 @@ impl WorkerDriver {
             let data = self.sender.make_local_slice(&slice, parcel, observe).await;
             self.hand_over(slice, data)
         } else {
-            match self.sender.send_slice(slice, parcel, observe).await {
+            let is_bulk = self.state.lock().demand.class >= Class::Finishing;
+            match self.sender.send_slice(slice, parcel, is_bulk, observe).await {
                 Ok(()) => Delivery::Held,
                 Err(TransferError::Local(failure)) => Delivery::Unreadable(failure),
                 Err(TransferError::Remote(_)) => Delivery::Lost,
@@ -174,8 +175,8 @@ impl WorkerDriver {
 impl WorkerDriver {
     /// Stores a slice, and acknowledges it if the worker accepts it. Otherwise the call is reset, and its sender
     /// retries.
-    pub(in crate::worker) async fn receive_slice(self: Arc<Self>, slice: Slice, mut call: Call) {
-        let data = match self.client.receive_slice(&slice, &mut call).await {
+    pub(in crate::worker) async fn receive_slice(self: Arc<Self>, slice: Slice, is_paced: bool, mut call: Call) {
+        let data = match self.client.receive_slice(&slice, is_paced, &mut call).await {
             Ok(data) => Ok(data),
             // The worker must hear that this node cannot store the slice, or the sender would retry for ever.
             Err(TransferError::Local(failure)) => Err(failure),

@@ -19,16 +19,26 @@ pub(in crate::worker) struct ShuffleClient {
     exchange: Exchange,
     transfer: Arc<PageTransfer>,
     fetch_turns: Arc<FetchTurns>,
+    slice_turns: Arc<FetchTurns>,
 }
 
 impl ShuffleClient {
     pub(in crate::worker) fn new(job: JobId, exchange: Exchange, transfer: Arc<PageTransfer>) -> ShuffleClient {
-        ShuffleClient { job, exchange, transfer, fetch_turns: Arc::new(FetchTurns::new()) }
+        let turns = || Arc::new(FetchTurns::new());
+        ShuffleClient { job, exchange, transfer, fetch_turns: turns(), slice_turns: turns() }
     }
 
     /// Stores the pages of a slice that a mapper is pushing on `call`.
-    pub(in crate::worker) async fn receive_slice(&self, slice: &Slice, call: &mut Call) -> Result<Data, TransferError> {
-        self.transfer.receive(&slice.label, call).await
+    pub(in crate::worker) async fn receive_slice(
+        &self,
+        slice: &Slice,
+        is_paced: bool,
+        call: &mut Call,
+    ) -> Result<Data, TransferError> {
+        if !is_paced {
+            return self.transfer.receive(&slice.label, call).await;
+        }
+        self.transfer.receive(&slice.label, &mut self.slice_turns.open(call.peer(), || call).await).await
     }
 
     /// Asks for a stage's output by long polling: the other node holds the call until it has the output, or times out.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{Purpose, Run, RunWriter, Snapshot};
 use firstlight_model::{Failure, Label, NodeId, Partition};
-use firstlight_protocol::{BlockedOn, Digest, Gathered, Pull, Slice};
+use firstlight_protocol::{BlockedOn, Digest, Gathered, Pull, Slice, is_large_cluster};
 use firstlight_transport::Call;
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
@@ -35,6 +35,10 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 const PERMITS_PER_THREAD: u64 = 64;
 const BYTES_PER_PERMIT: u64 = 32 << 10;
 
+/// On a large cluster, a bulk slice of this size waits for its turn at the reducer. Taking in hundreds at once would use up a
+/// slow node's processor from outside its scheduler.
+const PACED_BYTES_MIN: u64 = 64 << 10;
+
 /// The progress of a send, as it is reported to the caller's observer.
 pub(in crate::worker) enum SendEvent {
     /// A page is about to be sent.
@@ -51,6 +55,7 @@ pub(in crate::worker) struct ShuffleSender {
     parcel_limits: SendLimits,
     /// For data that an answer is waiting for, as in a recovery. It must not queue behind parcels past the cut.
     urgent_limits: SendLimits,
+    paces: bool,
 }
 
 impl ShuffleSender {
@@ -63,14 +68,23 @@ impl ShuffleSender {
         nodes: usize,
     ) -> ShuffleSender {
         let limits = || SendLimits::new(threads, nodes);
-        ShuffleSender { scope, transfer, client, parcel_limits: limits(), urgent_limits: limits() }
+        ShuffleSender {
+            scope,
+            transfer,
+            client,
+            parcel_limits: limits(),
+            urgent_limits: limits(),
+            paces: is_large_cluster(nodes),
+        }
     }
 
-    /// Sends a reducer its slice of `parcel`, and returns once the reducer has acknowledged it.
+    /// Sends a reducer its slice of `parcel`, and returns once the reducer has acknowledged it. The slice `is_bulk` if
+    /// openings and windows should go before it.
     pub(in crate::worker) async fn send_slice(
         &self,
         slice: Slice,
         parcel: Data,
+        is_bulk: bool,
         observe: impl Fn(SendEvent) + Sync,
     ) -> Result<(), TransferError> {
         let snapshot = snapshot_of(&parcel, &slice.label).map_err(TransferError::Local)?;
@@ -78,7 +92,11 @@ impl ShuffleSender {
         let range = self.scope.range_of(slice.reduce_task.partition);
         let label = slice.label.clone();
         let client = self.client.clone();
-        let open = async move { Ok(client.call(to, &PeerRequest::Slice(slice))) };
+        let is_paced = self.paces && is_bulk && bytes_in(&snapshot, range) >= PACED_BYTES_MIN;
+        let open = async move {
+            let call = client.call(to, &PeerRequest::Slice { slice, is_paced });
+            Ok(if is_paced { call.paced() } else { call })
+        };
         observe(SendEvent::Blocked(BlockedOn::Sender));
         let outgoing = OutgoingRun { snapshot, selection: Selection::of_state(range), to, wants_copy: true };
         let (call, copy) = self.send(outgoing, open, &observe).await?;
@@ -175,9 +193,7 @@ impl ShuffleSender {
     async fn admit(&self, snapshot: &Snapshot, range: HashRange, to: NodeId) -> Admission {
         let run_store = &self.scope.run_store;
         let limits = if snapshot.is_parcel() { &self.parcel_limits } else { &self.urgent_limits };
-        // Hashes are uniform, so a range of them holds its proportion of the bytes.
-        let fraction = (range.end - range.start) as f64 / HashRange::ALL.end as f64;
-        let bytes = (snapshot.bytes() as f64 * fraction) as u64;
+        let bytes = bytes_in(snapshot, range);
         let (node_permit, permits) = match self.scope.priority_for(snapshot.bytes()) {
             Priority::QuickOf(_) => (None, None),
             _ => limits.acquire(to, bytes).await,
@@ -185,6 +201,11 @@ impl ShuffleSender {
         let is_large = permits.is_some() && bytes >= run_store.page_bytes();
         Admission { node_permit, permits, is_worth_a_copy: is_large && snapshot.is_parcel() && !snapshot.is_spilled() }
     }
+}
+
+/// Hashes are uniform, so a range of them holds its proportion of the bytes.
+fn bytes_in(snapshot: &Snapshot, range: HashRange) -> u64 {
+    (snapshot.bytes() as f64 * ((range.end - range.start) as f64 / HashRange::ALL.end as f64)) as u64
 }
 
 /// The permits of one send.

@@ -1,4 +1,4 @@
-//! Paces a rebuild's fetches: a node takes retained runs from only a few holders at once.
+//! Paces what a job takes in: a node takes retained runs, or large slices, from only a few holders at once.
 //!
 //! Each holder may have a window of bytes in flight. Hundreds of windows would queue seconds of data ahead of the node's
 //! heartbeats and its lease's renewals, and it would be taken for dead just because it was rebuilding.

@@ -72,6 +72,10 @@ pub struct Sample {
     wholly_sampled: Arc<Memo<BlockSet>>,
 }
 
+/// A block of a sample, by its segment, its level, and its place among that level's blocks there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SampleBlockName(SegmentId, Level, u32);
+
 #[derive(Clone)]
 struct SampleIndex {
     design: SampleDesign,
@@ -229,6 +233,12 @@ impl Sample {
     /// The level of a block, which may be [`EXTREME_LEVEL`].
     pub fn level_of(&self, block: BlockId) -> Level {
         self.run_of(block).level
+    }
+
+    /// What a block is called in every version of the table that has its segment.
+    pub fn name_of(&self, block: BlockId) -> SampleBlockName {
+        let run = self.run_of(block);
+        SampleBlockName(self.index.segments[run.segment].id(), run.level, block - run.blocks.start)
     }
 
     /// The level in which a scan reads a block. No estimate is sound without the extreme rows, so they start level zero.

@@ -1,0 +1,209 @@
+//! Which nodes cache each lane of a sample, and which of them maps it for a job.
+//!
+//! Who caches a lane depends on the members alone. Its *holders* are asked first. On a large cluster, a lane with few holders
+//! also has *standbys*, so that no lane depends on one slow node.
+
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
+use firstlight_model::{MapId, NodeId, ScanLevel, Span};
+
+use super::placement::{affinity, assign_by_affinity, whole_maps};
+use crate::is_large_cluster;
+
+/// On a large cluster, at least this many nodes cache each lane. With two, among hundreds of lanes some have both late.
+const COPIES_MIN: usize = 3;
+
+/// A level with more blocks than this for each member may not fit in the caches several times over.
+const SMALL_LEVEL_BLOCKS: usize = 32;
+
+/// How unwilling a job is to give a node a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reluctance {
+    None,
+    /// The node has more to do than most.
+    Busy,
+    /// The round is waiting for the node already.
+    Late,
+    /// The node is late with this very lane.
+    Raced,
+}
+
+/// Places the lanes of one round.
+///
+/// A job opens on its coordinator and a few neighbours, so jobs with different coordinators spread over the cluster. On a
+/// large cluster, place the widest level first: the others are then spread evenly over its nodes, and add no more.
+pub(super) struct LanePlacer<'a> {
+    coordinator: NodeId,
+    members: &'a [NodeId],
+    trusted: &'a [NodeId],
+    /// How many lanes each node has been given.
+    loads: BTreeMap<NodeId, u32>,
+}
+
+impl<'a> LanePlacer<'a> {
+    /// Both lists must be sorted.
+    pub(super) fn new(coordinator: NodeId, members: &'a [NodeId], trusted: &'a [NodeId]) -> Self {
+        LanePlacer { coordinator, members, trusted, loads: BTreeMap::new() }
+    }
+
+    /// The node for each of these `lanes` of `level`. A lane that no trusted node caches goes where it would without them.
+    pub(super) fn place(
+        &mut self,
+        level: &ScanLevel,
+        lanes: impl IntoIterator<Item = Span>,
+        reluctance: impl Fn(NodeId, MapId) -> Reluctance,
+    ) -> Vec<(NodeId, Span)> {
+        let LanePlacer { coordinator, members, trusted, ref mut loads } = *self;
+        let width = level.maps.len() as u32;
+        let (copies, substitutes) =
+            (LazyCell::new(|| Copies::of(width, members)), LazyCell::new(|| lane_holders(width, trusted)));
+        // A standby that may have to fetch the lane is no better than a busy holder.
+        let of_a_standby = if is_small_level(level.ranks.len(), members) { Reluctance::None } else { Reluctance::Busy };
+        let place = |span: Span| {
+            let lane = (span.map - level.maps.start) as usize;
+            let Copies { holders, standbys } = &copies[lane];
+            let cost = |node: &&NodeId| {
+                let (is_standby, load) = (standbys.contains(node), loads.get(node).copied().unwrap_or(u32::MAX));
+                let reluctance =
+                    reluctance(**node, span.map).max(if is_standby { of_a_standby } else { Reluctance::None });
+                (reluctance, is_standby, load, node.seat.wrapping_sub(coordinator.seat))
+            };
+            let usable = holders.iter().chain(standbys).filter(|node| trusted.binary_search(node).is_ok());
+            let best = usable.min_by_key(cost).or_else(|| substitutes[lane].iter().min_by_key(cost));
+            let node = *best.expect("every lane is held");
+            if is_large_cluster(members.len()) {
+                *loads.entry(node).or_default() += 1;
+            }
+            (node, span)
+        };
+        lanes.into_iter().map(place).collect()
+    }
+}
+
+/// Whether a level of so many `blocks` is small enough that its standbys should cache it before any larger level.
+pub fn is_small_level(blocks: usize, members: &[NodeId]) -> bool {
+    blocks <= SMALL_LEVEL_BLOCKS * members.len()
+}
+
+/// Which of the `lanes` of a sample's level `node` holds, and which it stands by for. `members` must be sorted.
+pub fn lanes_cached_by(node: NodeId, lanes: u32, members: &[NodeId]) -> (Vec<u32>, Vec<u32>) {
+    let copies = Copies::of(lanes, members);
+    let held = (0..lanes).filter(|&lane| copies[lane as usize].holders.contains(&node));
+    let backed = (0..lanes).filter(|&lane| copies[lane as usize].standbys.contains(&node));
+    (held.collect(), backed.collect())
+}
+
+/// The nodes that cache one lane.
+struct Copies {
+    holders: Vec<NodeId>,
+    standbys: Vec<NodeId>,
+}
+
+impl Copies {
+    fn of(lanes: u32, members: &[NodeId]) -> Vec<Copies> {
+        // Neighbours by seat have the same jobs' reducers, and so are busy together. Standbys follow on a ring of their own.
+        let mut ring = Vec::from_iter(members.iter().map(|&node| (affinity(0, node), node)));
+        ring.sort_unstable();
+        let wanted = if is_large_cluster(members.len()) { COPIES_MIN } else { 0 };
+        let with_standbys = |holders: Vec<NodeId>| {
+            let (before, after) = ring.split_at(ring.partition_point(|&(key, _)| key < affinity(0, holders[0])));
+            let others = after.iter().chain(before).map(|&(_, node)| node).filter(|node| !holders.contains(node));
+            Copies { standbys: others.take(wanted.saturating_sub(holders.len())).collect(), holders }
+        };
+        lane_holders(lanes, members).into_iter().map(with_standbys).collect()
+    }
+}
+
+/// The nodes that hold each lane. With more nodes than lanes each node holds one, and otherwise each lane has one node.
+/// A change of members moves few lanes.
+fn lane_holders(lanes: u32, nodes: &[NodeId]) -> Vec<Vec<NodeId>> {
+    let mut holders = vec![Vec::new(); lanes as usize];
+    if nodes.len() <= holders.len() {
+        for (node, label) in assign_by_affinity(&whole_maps(lanes), nodes) {
+            label.spans().iter().for_each(|span| holders[span.map as usize].push(node));
+        }
+        return holders;
+    }
+    // Widths are powers of two. So the nearest holder of a lane is also the nearest of one lane of the next level, and
+    // a job that widens keeps the nodes that it has.
+    nodes.iter().for_each(|&node| holders[(node.seat % lanes) as usize].push(node));
+    while let Some(unheld) = holders.iter().position(Vec::is_empty) {
+        let spare = holders.iter_mut().max_by_key(|holders| holders.len()).and_then(Vec::pop);
+        holders[unheld].extend(spare);
+    }
+    holders
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use firstlight_model::{SampleLevel, Scan, mix};
+
+    use super::*;
+
+    fn nodes(count: u64) -> Vec<NodeId> {
+        Vec::from_iter(BTreeSet::from_iter((0..count).map(|it| NodeId { seat: mix(1, it) as u32, incarnation: 1 })))
+    }
+
+    /// The node for each lane of a level of so many `lanes`.
+    fn place(placer: &mut LanePlacer<'_>, lanes: u32, busy: &[NodeId]) -> Vec<NodeId> {
+        let scan = Scan::new(1, 1, 0..1).starting_with_sample(&[SampleLevel::whole(1..1 + lanes, 1 << 40)]);
+        let (level, reluctance) =
+            (&scan.levels()[0], |node, _| if busy.contains(&node) { Reluctance::Busy } else { Reluctance::None });
+        let placed = placer.place(level, level.maps.clone().map(|map| Span { map, start: 0, end: 1 }), reluctance);
+        placed.into_iter().map(|(node, _)| node).collect()
+    }
+
+    #[test]
+    fn a_level_is_spread_evenly_over_its_coordinator_and_nodes_that_hold_its_lanes() {
+        for (count, lanes) in [(1, 4), (3, 4), (4, 16), (5, 4), (17, 16), (400, 4), (400, 32)] {
+            let nodes = nodes(count);
+            for &coordinator in nodes.iter().take(20) {
+                let placed = place(&mut LanePlacer::new(coordinator, &nodes, &nodes), lanes, &[]);
+                assert!(placed.contains(&coordinator));
+                for (lane, &node) in (0..).zip(&placed) {
+                    let (held, _) = lanes_cached_by(node, lanes, &nodes);
+                    assert!(held.contains(&lane) && held.len() as u32 <= lanes.div_ceil(count as u32));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn on_a_large_cluster_a_second_and_a_third_run_of_any_lane_find_it_cached() {
+        let members = nodes(100);
+        for lanes in [4, 64, 256] {
+            for lane in (0..lanes).step_by(5) {
+                let mut tried = Vec::new();
+                for _ in 0..3 {
+                    let node =
+                        place(&mut LanePlacer::new(members[0], &members, &members), lanes, &tried)[lane as usize];
+                    let (held, backed) = lanes_cached_by(node, lanes, &members);
+                    assert!(!tried.contains(&node) && [held, backed].concat().contains(&lane), "{lane} of {lanes}");
+                    tried.push(node);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn the_lower_levels_of_a_round_are_spread_over_the_nodes_of_its_widest() {
+        let members = nodes(400);
+        let mut placer = LanePlacer::new(members[7], &members, &members);
+        [64, 32, 16, 8, 4].into_iter().for_each(|lanes| drop(place(&mut placer, lanes, &[])));
+        assert_eq!((placer.loads.len(), placer.loads.values().max()), (64, Some(&2)));
+    }
+
+    #[test]
+    fn suspecting_a_node_moves_only_its_own_lanes() {
+        let members = Vec::from_iter((0..64).map(|seat| NodeId { seat, incarnation: 1 }));
+        let (suspect, trusted) = (members[0], &members[1..]);
+        for lanes in [4, 32, 64, 1024] {
+            let [before, after] =
+                [&members[..], trusted].map(|it| place(&mut LanePlacer::new(members[5], &members, it), lanes, &[]));
+            assert!(before.iter().zip(&after).all(|(&old, &new)| new != suspect && (old == new || old == suspect)));
+        }
+    }
+}
