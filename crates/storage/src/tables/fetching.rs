@@ -37,6 +37,10 @@ impl Table {
         let (format, block) = (layout.format, layout.block(block));
         let block = layout.files[block.file as usize].stored_range(block);
         let file = layout.folder.open_cached(&layout.files[block.file as usize], Some(cache));
+        // A warm opening maps a block in less time than it takes to wake the stores' threads.
+        if format == Format::Parquet && columns.is_empty() {
+            return Some(Box::pin(std::future::ready(file.map(drop))));
+        }
         let fields: Vec<FieldRef> = columns.iter().map(|&column| self.schema().fields()[column].clone()).collect();
         let work = async move {
             let file = file?;
@@ -44,7 +48,7 @@ impl Table {
             let address = Some(remote.version.address());
             // The footer says where the columns are. Fetch it first, so that the blocking thread below need not wait
             // for it.
-            if format == Format::Parquet && !fields.is_empty() {
+            if format == Format::Parquet {
                 let tail = [remote.tail()];
                 outlasting_outages(address, || remote.version.fetch(&tail)).await?;
             }
