@@ -8,6 +8,7 @@ take parts of it away. This module injects no faults: the operator may do so whi
 import argparse
 import json
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from bench.analysts import add_day_options, longest_gap_s
@@ -44,6 +45,7 @@ def time_jobs(fleet: Fleet, names: list[str]) -> list[Played]:
     rows, played = [], []
     for name in names:
         query, options = JOBS[name]
+        query = replace(query, sql=fleet.comment + query.sql)
         played.append(fleet.follow(query, options, fleet.apis))
         recording = played[-1].recording
         outcome = fleet.judge.score(recording, fleet.truth(query), name)
@@ -101,6 +103,7 @@ def main() -> None:
     add("--habit", choices=["stops", "waits"], help="what every analyst does (default: a mix)")
     add("--every", help="every job's refresh period, such as 5s (default: the cluster's)")
     add("--own-seeds", action="store_true", help="each analyst insists on a sample of their own")
+    add("--comment", default="", help="goes before each named job's query, such as a pause point to strike at")
     add("--dump", type=Path, help="a file for each ask's wait, when it was sent, and when each event came")
     options = parser.parse_args()
     if options.parts == ["questions"]:

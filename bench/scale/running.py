@@ -27,14 +27,14 @@ class Fleet:
         self.apis = [Api(node["url"], token) for node in Api(options.url, token).json("GET", "/v1/nodes")]
         # A fault can then be aimed at the coordinator, which is the node that a job is sent to.
         self.apis.sort(key=lambda api: (api.url != options.url, len(api.url), api.url))
-        self.workload = Workload.of(options.seed)
+        self.workload, self.comment = Workload.of(options.seed), options.comment
         self._merger = Merger(options.partials, self.workload.statements())
         self.judge = Judge(self)
         self.truth = cache(lambda query: Truth(query, self))
         self.run = cache(self._compute)
 
     def _compute(self, sql: str) -> Result:
-        relation = self._merger.run(sql)
+        relation = self._merger.run(sql.removeprefix(self.comment))
         types = dict(zip(relation.columns, map(str, relation.types), strict=True))
         return Result(types, relation.to_arrow_table().to_pylist())
 
