@@ -60,6 +60,8 @@ pub(crate) enum PeerRequest {
     ProbeStore { url: String, within: Duration },
     /// The reply is this blob of an index, or nothing if the caller must read it from the shared store.
     IndexBlob { name: String },
+    /// The caller sends this blob, which it has just stored. The call ends once the receiver has it.
+    NewIndexBlob { name: String },
     /// The reply is the receiver's wall clock.
     Time,
     /// The reply is the receiver's load, and the memory and disk that this job takes there.

@@ -83,6 +83,7 @@ impl Router {
             }
             PeerRequest::ProbeStore { url, within } => self.spawn(store_watch::probe_for_peer(url, within, call)),
             PeerRequest::IndexBlob { name } => self.spawn(self.index_relay.clone().serve(name, call)),
+            PeerRequest::NewIndexBlob { name } => self.spawn(self.index_relay.clone().receive(name, call)),
             PeerRequest::Time => self.spawn(clock::tell_time(call)),
             PeerRequest::Follow => self.spawn(coordinator::serve_follower(self.coordinators.clone(), job, call)),
         }

@@ -1,7 +1,7 @@
 //! Reads and writes the blobs of indexes. On a large cluster, nodes pass them down a tree.
 //!
 //! Every node wants a new version's index at the same moment, and every new job waits for it. Hundreds of reads of one object
-//! take a store seconds. The tree's root is the first member, which has usually just written the blob.
+//! take a store seconds. The tree's root is the first member, to which a blob's writer gives it.
 //!
 //! Invariant: a blob's name is a digest of its bytes, so a peer's copy is as good as the store's. A node asks only a member with
 //! a lower id, so requests never wait in a circle, and it turns to the store if that member is slow.
@@ -23,6 +23,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::wire::{PeerRequest, encode};
 
 const FAN_OUT: usize = 8;
+const NO_JOB: JobId = JobId(0);
 
 /// After this long without the parent's reply, the store is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
@@ -66,13 +67,24 @@ impl IndexRelay {
         &self.store
     }
 
-    /// Stores a blob, and keeps it for the nodes that are about to ask.
+    /// Stores a blob, and gives it to the root for the nodes that are about to ask.
     pub(super) async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
         blobs::put(&self.store, name, bytes.clone()).await?;
-        if self.is_in_use() {
-            self.recent.insert(name.to_owned(), bytes);
+        if let Some((membership, exchange)) = self.cluster.get().filter(|_| self.is_in_use())
+            && let Some(&root) = membership.members().sorted_ids().first()
+            && bytes.len() <= RELAYED_BYTES_MAX
+        {
+            let mut call = exchange.call(root, NO_JOB, encode(&PeerRequest::NewIndexBlob { name: name.to_owned() }));
+            _ = timeout(HEDGE_AFTER, async { (call.send(bytes).await, call.recv().await) }).await;
         }
         Ok(())
+    }
+
+    /// Takes a blob from its writer.
+    pub(crate) async fn receive(self: Arc<Self>, name: String, mut call: Call) {
+        if let Ok(Some(bytes)) = call.recv().await {
+            self.recent.insert(name, bytes);
+        }
     }
 
     /// Reads a blob. Only the store can say that there is none, or that it is damaged.
@@ -103,7 +115,7 @@ impl IndexRelay {
             let (membership, exchange) = self.cluster.get()?;
             let parent = parent_of(membership.id(), membership.members().sorted_ids())?;
             let request = encode(&PeerRequest::IndexBlob { name: name.to_owned() });
-            exchange.call(parent, JobId(0), request).recv().await.ok()?
+            exchange.call(parent, NO_JOB, request).recv().await.ok()?
         });
         let early = timeout(HEDGE_AFTER, &mut of_parent).await;
         if let Ok(Some(bytes)) = early {
