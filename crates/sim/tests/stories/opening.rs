@@ -125,7 +125,7 @@ fn wide(calm: Scenario) -> Scenario {
 
 #[test]
 fn a_wide_opening_makes_no_refresh_of_levels_that_are_nearly_whole() {
-    for outcome in run_story_often(4, |calm| Scenario { map_time: Duration::from_millis(60), ..wide(calm) }) {
+    for outcome in run_story_often(4, |calm| Scenario { map_time: Duration::from_millis(120), ..wide(calm) }) {
         let opening = Vec::from_iter(outcome.cut_sizes.iter().take_while(|&&chunks| chunks <= 512));
         assert!(opening.iter().all(|chunks| chunks.is_power_of_two()), "{opening:?}");
         assert!(outcome.usable_at.unwrap() > outcome.refreshed_at[0] + seconds(1), "a refresh must have come due");
@@ -143,4 +143,14 @@ fn a_wide_opening_races_its_late_nodes() {
     let [calm, late] = [calm, late].map(|outcomes| longest(&outcomes, |outcome| outcome.usable_at.unwrap()));
     println!("usable after {calm:.2?}, and {late:.2?} with three late nodes");
     assert!(late < calm + seconds(1) / 2);
+}
+
+/// A quarter of the nodes take half a second for a chunk, so some lanes have a late standby too.
+#[test]
+fn many_late_nodes_do_not_set_the_wait_of_a_wide_opening() {
+    let job = |calm| Scenario { map_time: Duration::from_millis(5), ..wide(calm) };
+    let faults = vec![at_the_start(Victim::Seats(40..56), Harm::Slow)];
+    let late = run_story_often(4, |calm| Scenario { faults: faults.clone(), ..job(calm) });
+    let wait = longest(&late, |outcome| outcome.usable_at.unwrap());
+    assert!(wait < seconds(1), "{wait:?}");
 }
