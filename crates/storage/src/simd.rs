@@ -53,6 +53,33 @@ pub fn extend_mapped<S: Copy, T>(converted: &mut Vec<T>, values: &[S], convert: 
     unsafe { converted.set_len(converted.len() + values.len()) };
 }
 
+/// `combine` of each pair of `left` and `right`, by a [`vectorised`] loop.
+pub fn zipped<L: Copy, R: Copy, T>(left: &[L], right: &[R], combine: impl Fn(L, R) -> T) -> Vec<T> {
+    #[inline(always)]
+    fn write<L: Copy, R: Copy, T>(slots: &mut [MaybeUninit<T>], left: &[L], right: &[R], combine: impl Fn(L, R) -> T) {
+        for row in 0..slots.len().min(left.len()).min(right.len()) {
+            slots[row].write(combine(left[row], right[row]));
+        }
+    }
+    let (mut combined, right) = (Vec::with_capacity(left.len()), &right[..left.len()]);
+    let slots = &mut combined.spare_capacity_mut()[..left.len()];
+    vectorised(
+        #[inline(always)]
+        move || write(slots, left, right, combine),
+    );
+    // SAFETY: a slot has been written for each pair.
+    unsafe { combined.set_len(left.len()) };
+    combined
+}
+
+/// The entry of each of `codes`. A code past the last, as one under a NULL may be, gets any value.
+pub fn gathered<T: Copy + Default>(entries: &[T], codes: &[u16]) -> Vec<T> {
+    match entries.len().checked_sub(1) {
+        Some(last) => codes.iter().map(|&code| entries[usize::from(code).min(last)]).collect(),
+        None => vec![T::default(); codes.len()],
+    }
+}
+
 /// The least and the greatest of `values`, unless there are none.
 pub fn bounds<T: Copy + Ord>(values: &[T]) -> Option<(T, T)> {
     let &first = values.first()?;
@@ -84,28 +111,48 @@ pub fn test_each<T: Copy>(bits: &mut [u64], values: &[[T; 64]], passes: impl Fn(
     );
 }
 
-/// Calls `update` on each of `values`, with its bit of `mask`. Unlike a walk over the set bits, it never branches.
-pub fn update_by_mask<T>(values: &mut [T], mask: &BooleanBuffer, update: impl Fn(&mut T, bool)) {
-    let words = Vec::from_iter(mask.bit_chunks().iter_padded());
-    let (whole, rest) = values[..mask.len()].as_chunks_mut::<16>();
-    let first_of_rest = whole.len() * 16;
-    rest.iter_mut().zip(first_of_rest..).for_each(|(value, row)| update(value, mask.value(row)));
-    vectorised(
-        #[inline(always)]
-        move || {
-            for (quarter, values) in whole.iter_mut().enumerate() {
-                let bits = (words[quarter / 4] >> (quarter % 4 * 16)) as u16;
-                for (row, value) in values.iter_mut().enumerate() {
-                    update(value, bits & 1 << row != 0);
-                }
-            }
-        },
-    );
+/// Marks the `values` that pass.
+pub fn marked<T: Copy + Default>(values: &[T], passes: impl Fn(T) -> bool + Copy) -> BooleanBuffer {
+    let (whole, rest) = values.as_chunks::<64>();
+    let last = std::array::from_fn(|row| rest.get(row).copied().unwrap_or_default());
+    let mut words = vec![0; whole.len() + 1];
+    test_each(&mut words, whole, passes);
+    test_each(&mut words[whole.len()..], &[last], passes);
+    BooleanBuffer::new(words.into(), 0, values.len())
 }
 
-/// Sets to `filling` those of `values` whose bit of `mask` is `bit`.
-pub fn fill_where(values: &mut [u32], mask: &BooleanBuffer, bit: bool, filling: u32) {
-    update_by_mask(values, mask, move |value, is_set| *value = select_unpredictable(is_set == bit, filling, *value));
+/// The bits of `mask`, padded with zeros to whole words.
+pub fn words_of(mask: &BooleanBuffer) -> Vec<u64> {
+    let (chunks, mut words) = (mask.bit_chunks(), Vec::with_capacity(mask.len() / 64 + 16));
+    match mask.offset() {
+        0 => words.extend(mask.values().as_chunks().0[..chunks.chunk_len()].iter().map(|&it| u64::from_le_bytes(it))),
+        _ => words.extend(chunks.iter()),
+    }
+    words.extend((chunks.remainder_len() > 0).then(|| chunks.remainder_bits()));
+    words
+}
+
+/// Sets to `filling` those of `values` whose bit of `mask` is `bit`. Unlike a walk over the set bits, it never branches.
+pub fn fill_where<T: ArrowNativeType>(values: &mut [T], mask: &BooleanBuffer, bit: bool, filling: T) {
+    fill_by_words(&mut values[..mask.len()], &words_of(mask), bit, filling);
+}
+
+/// Like [`fill_where`], with the mask's [words](words_of).
+pub fn fill_by_words<T: ArrowNativeType>(values: &mut [T], words: &[u64], bit: bool, filling: T) {
+    let (flip, (whole, rest)) = (if bit { 0 } else { u64::MAX }, values.as_chunks_mut::<64>());
+    for (row, value) in rest.iter_mut().enumerate() {
+        *value = select_unpredictable((words[whole.len()] ^ flip) >> row & 1 == 1, filling, *value);
+    }
+    #[cfg(target_arch = "x86_64")]
+    if x86::extensions() != x86::Extensions::None && matches!(size_of::<T>(), 2 | 4) {
+        // SAFETY: the processor has the features, and the size is one of those that the function takes.
+        return unsafe { x86::fill(whole, words, flip, filling) };
+    }
+    for (values, word) in whole.iter_mut().zip(words) {
+        for (row, value) in values.iter_mut().enumerate() {
+            *value = select_unpredictable((word ^ flip) >> row & 1 == 1, filling, *value);
+        }
+    }
 }
 
 /// The top bit of each byte.
@@ -182,15 +229,16 @@ mod x86 {
         macro_rules! has {
             ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
         }
-        static FOUND: LazyLock<Extensions> = LazyLock::new(|| match has!("avx2", "bmi1", "bmi2", "lzcnt", "popcnt") {
-            true if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi2") => Extensions::Avx512,
-            true => Extensions::Avx2,
-            false => Extensions::None,
-        });
+        static FOUND: LazyLock<Extensions> =
+            LazyLock::new(|| match has!("avx2", "fma", "bmi1", "bmi2", "lzcnt", "popcnt") {
+                true if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi2") => Extensions::Avx512,
+                true => Extensions::Avx2,
+                false => Extensions::None,
+            });
         *FOUND
     }
 
-    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+    #[target_feature(enable = "avx2,fma,bmi1,bmi2,lzcnt,popcnt")]
     pub fn with_avx2<T>(kernel: impl FnOnce() -> T) -> T {
         kernel()
     }
@@ -226,15 +274,43 @@ mod x86 {
         kept
     }
 
+    /// # Safety
+    ///
+    /// A `T` must be 2 or 4 bytes of plain data.
+    #[target_feature(enable = "avx2")]
+    pub unsafe fn fill<T: Copy>(values: &mut [[T; 64]], words: &[u64], flip: u64, filling: T) {
+        let (lanes, fillings) = (size_of::<__m256i>() / size_of::<T>(), [filling; 16]);
+        // Both halves of a 4-byte value test the same bit.
+        let bits: [u16; 16] = std::array::from_fn(|half| 1 << (2 * half / size_of::<T>()));
+        // SAFETY: each array has at least the 32 bytes that are read.
+        let [fillings, bits] =
+            [fillings.as_ptr().cast(), bits.as_ptr().cast()].map(|it| unsafe { _mm256_loadu_si256(it) });
+        for (values, word) in values.iter_mut().zip(words) {
+            for part in 0..64 / lanes {
+                let own_bits = _mm256_and_si256(_mm256_set1_epi16(((word ^ flip) >> (part * lanes)) as i16), bits);
+                let (vector, is_filled) =
+                    (values[part * lanes..].as_mut_ptr().cast(), _mm256_cmpeq_epi16(own_bits, bits));
+                // SAFETY: the vector's lanes lie within the 64 values.
+                unsafe {
+                    _mm256_storeu_si256(vector, _mm256_blendv_epi8(_mm256_loadu_si256(vector), fillings, is_filled))
+                };
+            }
+        }
+    }
+
     #[target_feature(enable = "bmi2,popcnt")]
     pub fn compress_bits(bits: impl Iterator<Item = u64>, mask: &[u64], count: usize) -> Vec<u64> {
-        let (mut compressed, mut kept) = (vec![0; count / 64 + 2], 0);
+        let (mut compressed, mut kept, mut open) = (vec![0; count / 64 + 1], 0, 0);
         for (word, &marked) in bits.zip(mask) {
             let shifted = u128::from(_pext_u64(word, marked)) << (kept % 64);
-            compressed[kept / 64] |= shifted as u64;
-            compressed[kept / 64 + 1] = (shifted >> 64) as u64;
-            kept += marked.count_ones() as usize;
+            // The word that is being filled stays in a register, so that no step waits for the last one's store.
+            open |= shifted as u64;
+            compressed[kept / 64] = open;
+            let count = marked.count_ones() as usize;
+            open = std::hint::select_unpredictable(kept % 64 + count >= 64, (shifted >> 64) as u64, open);
+            kept += count;
         }
+        compressed[kept / 64] = open;
         compressed
     }
 }

@@ -14,12 +14,12 @@ use firstlight_compute::{Fetch, Page};
 use firstlight_estimator::{CensusDesign, observed_ranks};
 use firstlight_model::{BlockId, Chunk, Plan, Scan};
 
-use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::lineage::Lineage;
+use crate::operators::scan_filter::ScanFilter;
 use crate::operators::{Grouping, Pipeline, ScanPath};
 
 /// Fewer rows are read before a second estimate is due.

@@ -6,7 +6,7 @@ use firstlight_model::{Input, Plan};
 use super::{describe_operator, early_answers, indented, missing_intervals};
 use crate::error::Result;
 use crate::language::Query;
-use crate::staged::physical_plan::{Branch, BranchSource, Cuts, FinalStep, OutputMode, RowOrder};
+use crate::staged::physical_plan::{Branch, BranchSource, Cuts, FinalStep, NullKeys, OutputMode, RowOrder};
 use crate::staged::{Choices, plan_stages};
 
 pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
@@ -87,6 +87,13 @@ fn of_branch(branch: &Branch) -> Vec<String> {
             vec![format!("  {} and {}: {}", name(left), name(right), join.display())]
         }
         BranchSource::Window(input, window) => vec![format!("  {}: {}", name(input), window.display())],
+        BranchSource::KeyList(input, key) => {
+            vec![format!(
+                "  List {} of {}, unless there are too many",
+                key.expressions()[0].clone().unalias(),
+                name(input)
+            )]
+        }
         BranchSource::Ranks(ranks) => vec![format!("  Sort {}, and pick its percentiles", name(&ranks.input))],
         BranchSource::Sorted { ranged, .. } => vec![format!("  Sort {}", name(ranged))],
     };
@@ -102,6 +109,10 @@ fn of_output_mode(output_mode: &OutputMode) -> String {
         OutputMode::Shuffle(keys, _) => {
             let keys: Vec<String> = keys.expressions().into_iter().map(|key| key.unalias().to_string()).collect();
             format!("  Shuffle by [{}]", keys.join(", "))
+        }
+        OutputMode::ShuffleLeading(keys, _, ranks) => {
+            let shuffle = of_output_mode(&OutputMode::Shuffle(keys.clone(), NullKeys::Match));
+            format!("{shuffle}, without rows that rank below {}", ranks.most)
         }
         OutputMode::Keep => "  Store the rows".to_owned(),
         OutputMode::Gather(_, usize::MAX) => "  Copy the rows to every node".to_owned(),

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
+use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Page;
 use firstlight_compute::aggregate::hash_keys;
 
 use super::broadcast::fill_broadcasts;
 use super::context::StageContext;
-use super::placement::{Placement, scatter};
+use super::placement::Placement;
 use crate::error::Result;
 use crate::execution::units::{UnitGrouper, without_retired};
-use crate::operators::{Expression, Grouping, Order, RowBatch, any_null, local, page_of};
+use crate::operators::{Expression, Grouping, Order, RowBatch, TopRanks, WindowKernels, any_null, local, page_of};
 use crate::staged::physical_plan::{NullKeys, OutputMode};
 
 /// An [`OutputMode`] with its expressions compiled and its broadcast inputs read.
@@ -22,6 +23,7 @@ pub(super) enum PageBuilder {
     /// The same aggregation for the exact answer, which needs the units only to leave retired rows out.
     GroupUnretired(Box<Grouping>),
     Shuffle(Vec<Expression>, NullKeys),
+    ShuffleLeading(Vec<Expression>, WindowKernels, TopRanks),
     Keep,
     /// Range partitioning, with the rows that are the boundaries between ranges.
     Range(Order, RowBatch),
@@ -44,11 +46,11 @@ impl PageBuilder {
             OutputMode::Observe(node, joint) => {
                 PageBuilder::Group(Box::new(Grouping::new(node, observes)?.with_joint_calls(joint)))
             }
-            OutputMode::Shuffle(keys, nulls) => {
-                let keys = fill_broadcasts(keys, context)?;
-                let compile = |key| Expression::compile(&key, keys.inputs()[0].schema());
-                PageBuilder::Shuffle(keys.expressions().into_iter().map(compile).collect::<Result<_, _>>()?, *nulls)
-            }
+            OutputMode::Shuffle(keys, nulls) => PageBuilder::Shuffle(compile(keys, context)?, *nulls),
+            OutputMode::ShuffleLeading(keys, window, ranks) => match WindowKernels::of(window) {
+                Some(window) => PageBuilder::ShuffleLeading(compile(keys, context)?, window, *ranks),
+                None => PageBuilder::Shuffle(compile(keys, context)?, NullKeys::Match),
+            },
             OutputMode::Keep | OutputMode::Gather(..) => PageBuilder::Keep,
             OutputMode::Range(sort_spec, sample) => {
                 PageBuilder::Range(sort_spec.order()?, local::evaluate(&fill_broadcasts(sample, context)?)?)
@@ -70,11 +72,14 @@ impl PageBuilder {
         let Some(rows) = RowBatch::concat(&decoded)? else { return Ok(None) };
         let page = match self {
             PageBuilder::Shuffle(keys, nulls) => shuffle(&rows, keys, *nulls, placement),
+            PageBuilder::ShuffleLeading(keys, window, ranks) => {
+                shuffle(&window.leading(rows, *ranks)?, keys, NullKeys::Match, placement)
+            }
             PageBuilder::GroupByUnit(grouping) => {
                 let mut grouper = UnitGrouper::new(grouping);
                 grouper.update(&rows).and_then(|()| grouper.finish())
             }
-            PageBuilder::Keep => scatter(&rows, |row| Some(placement.anywhere(row))),
+            PageBuilder::Keep => placement.spread(rows),
             PageBuilder::Range(order, boundaries) => range(rows, order, boundaries),
             PageBuilder::InOrder | PageBuilder::Group(_) | PageBuilder::GroupUnretired(_) => {
                 Ok(page_of(vec![0; rows.count], rows)?)
@@ -82,6 +87,12 @@ impl PageBuilder {
         };
         page.map(Some)
     }
+}
+
+/// The expressions of the projection `keys`.
+fn compile(keys: &LogicalPlan, context: Option<&StageContext>) -> Result<Vec<Expression>> {
+    let keys = fill_broadcasts(keys, context)?;
+    keys.expressions().iter().map(|key| Ok(Expression::compile(key, keys.inputs()[0].schema())?)).collect()
 }
 
 fn group(grouping: &Grouping, mut batches: impl Iterator<Item = Result<RowBatch>>) -> Result<Page> {
@@ -93,9 +104,9 @@ fn group(grouping: &Grouping, mut batches: impl Iterator<Item = Result<RowBatch>
 fn shuffle(rows: &RowBatch, keys: &[Expression], nulls: NullKeys, placement: &Placement) -> Result<Page> {
     let keys = keys.iter().map(|key| key.evaluate(rows)).collect::<Result<Vec<_>, _>>()?;
     let (hashes, matchable) = (hash_keys(&keys, rows.count)?, any_null(&keys).filter(|_| nulls != NullKeys::Match));
-    scatter(rows, |row| match &matchable {
+    placement.scatter(rows, |row| match &matchable {
         Some(matchable) if matchable.is_null(row) => (nulls == NullKeys::Keep).then(|| placement.anywhere(row)),
-        _ => Some(placement.by_key(row, hashes[row])),
+        _ => Some(placement.by_key(hashes[row])),
     })
 }
 
