@@ -41,6 +41,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 211 [Planning and stopping in a rush](211-planning-and-stopping-in-a-rush.md)
 - 212 [The full load on 400 machines](212-the-full-load-on-400-machines.md)
 - 213 [An etcd that stayed overloaded](213-an-etcd-that-stayed-overloaded.md)
+- 310 [Asking less of etcd, and less still when it is slow](310-asking-less-of-etcd.md)
+- 311 [Windows waited at their own node's gate](311-why-windows-were-late.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
 - 233 [The rush again, on a quiet machine](233-the-rush-again.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
@@ -129,6 +131,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 282 [Two builds in one cluster, and never in one job](282-rolling-upgrades.md)
 - 312 [A job that outlives its build has a successor](312-starting-a-job-again.md)
 - 313 [Retention counts only time that was seen to pass](313-retention-by-witnessed-time.md)
+- 314 [A million scans a second on one machine](314-a-million-scans-a-second.md)
 
 ## Stores and operations
 
