@@ -182,3 +182,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Awaiting a second reader.
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Awaiting a second reader.
 - `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Awaiting a second reader.
+- `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Awaiting a second reader.

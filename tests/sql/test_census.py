@@ -20,7 +20,8 @@ from support.workload import Query
 ROWS, BLOCK_ROWS, DEPOTS = 1 << 23, 1 << 13, 40
 SQL = """SELECT k, count(*) AS n, avg((delay > 94)::INT) AS late_rate, sum(charge) AS revenue
     FROM t WHERE is_delivered GROUP BY k"""
-ODD, HIDDEN = "well mixed, with one odd block", "partly sorted, with a group in one block"
+#: The other blocks have only even depots.
+USUAL_DEPOT, HIDDEN_DEPOT = 14, 15
 #: By then a job of one map has taken its census. With more, any one of them may be behind.
 AFTER_CENSUS = 0.2
 
@@ -30,16 +31,15 @@ def cluster(cluster_on) -> Cluster:
     return cluster_on("embedded")
 
 
-def write_scans(folder: Path, layout: str) -> Path:
-    """An odd block has the same bounds as any other, so the index cannot show it."""
+def write_scans(folder: Path, odd_depot: int = 0, sorted_rows: int = 0) -> Path:
+    """One block may be nearly all of `odd_depot`. It has the same bounds as any other, so the index cannot show it."""
     random, row = np.random.default_rng(3), np.arange(ROWS)
     depot, delay, charge = (random.integers(0, end, ROWS, dtype="int8") for end in (DEPOTS, 100, 50))
     depot *= 2
-    if layout == HIDDEN:
-        depot[: ROWS // 4].sort()
-        delay[: ROWS // 4] |= 8
-    is_odd = (row // BLOCK_ROWS == 700) & (row % BLOCK_ROWS > 999)
-    depot[is_odd], delay[is_odd], charge[is_odd] = 14 if layout == ODD else 15, 99, 49
+    depot[:sorted_rows].sort()
+    delay[:sorted_rows] |= 8
+    is_odd = (row // BLOCK_ROWS == 700) & (row % BLOCK_ROWS > 999) & (odd_depot > 0)
+    depot[is_odd], delay[is_odd], charge[is_odd] = odd_depot, 99, 49
     columns = {"k": depot, "delay": delay, "charge": charge, "is_delivered": (row % 4 == 0) | is_odd}
     return write(folder / "0.parquet", BLOCK_ROWS, **columns)
 
@@ -52,9 +52,9 @@ def after_census(events: list[Event]) -> list[Event]:
     return [it for it in estimates(events) if it["coverage"] > AFTER_CENSUS]
 
 
-@pytest.mark.parametrize("layout", [ODD, HIDDEN])
-def test_the_honesty_gate(cluster, tmp_path, layout):
-    add(cluster, "t", write_scans(tmp_path, layout), sample="off")
+@pytest.mark.parametrize(("odd_depot", "sorted_rows"), [(USUAL_DEPOT, 0), (HIDDEN_DEPOT, ROWS // 4)])
+def test_the_honesty_gate(cluster, tmp_path, odd_depot, sorted_rows):
+    add(cluster, "t", write_scans(tmp_path, odd_depot, sorted_rows), sample="off")
     truth, gates = truth_of(tmp_path), defaultdict(Gate)
     for seed in range(GATE_RUNS):
         events = cluster.api.run(f"{SQL} {between_cuts(5)}", seed=seed, every="10ms", maps=1, reducers=1 + seed % 2)
@@ -70,7 +70,7 @@ def test_the_honesty_gate(cluster, tmp_path, layout):
         sizes = {row["k"]: [row["n"]] * 2 for row in final(events)["rows"]}
         assert all(it["n"] == sizes[row["k"]] for row, it in zip(first["rows"], first["intervals"], strict=True))
         assert all(truth.has_every_scored_group(it) for it in later if it["usable"])
-        if layout == ODD:
+        if not sorted_rows:
             assert all(it["usable"] and truth.usable(it) for it in later if it["coverage"] > 0.4)
     report = "\n".join(f"{name}: {gate}" for name, gate in gates.items())
     print(report)
@@ -78,7 +78,7 @@ def test_the_honesty_gate(cluster, tmp_path, layout):
 
 
 def test_a_first_query_of_some_files_stops_early_with_every_group(tmp_path):
-    truth, sql = truth_of(write_scans(tmp_path, ODD)), f"{SQL} {between_cuts(16)}"
+    truth, sql = truth_of(write_scans(tmp_path)), f"{SQL} {between_cuts(16)}"
     stopped = Firstlight().events("sql", sql, table=f"t={tmp_path}", seed=1, every="10ms", maps=1, until_error="5%")[-1]
     assert stopped["type"] == "stopped"
     assert truth.usable(stopped)
@@ -97,7 +97,7 @@ def test_a_first_query_of_some_files_stops_early_with_every_group(tmp_path):
 )
 def test_a_census_changes_no_receipt_or_exact_answer(cluster, made_once, sql):
     maps = 16 if sql == SQL else 1
-    tables = made_once("census", lambda folder: {"t": Table(write_scans(folder / "t", HIDDEN))})
+    tables = made_once("census", lambda folder: {"t": Table(write_scans(folder / "t", HIDDEN_DEPOT))})
     add(cluster, "t", tables["t"].path, sample="off")
     events = cluster.api.run(f"{sql} {between_cuts(3)}", seed=1, every="10ms", maps=maps, receipt=True)
     assert_promises_kept(events, sql, Oracle(tables, threads=2))

@@ -11,11 +11,15 @@ use crate::aggregate::{Observe, RETIRED};
 #[test]
 fn one_pass_gives_the_page_of_two() {
     let mut random = StdRng::seed_from_u64(1);
-    let mut calls =
-        Vec::from([Function::Mean, STDDEV, Function::Max, MEDIAN].map(|function| call(function, &Float64, &Float64)));
+    let mut calls = Vec::from(
+        [Function::Mean, STDDEV, Function::Max, Function::Mode].map(|function| call(function, &Float64, &Float64)),
+    );
     calls.push(call(Function::CountDistinct, &Float64, &Int64));
     calls.push(Call { filter: Some(0), ..call(Function::Sum, &Float64, &Float64) });
     let aggregation = Aggregation::new(&[Int64], &calls).unwrap();
+    assert!(aggregation.can_mark_retired());
+    // A percentile keeps its retired values, which only a second pass collects.
+    assert!(!Aggregation::new(&[Int64], &[call(MEDIAN, &Float64, &Float64)]).unwrap().can_mark_retired());
     for (keys, retired_share) in [1, 40, 9000].into_iter().flat_map(|it| [0.0, 0.1, 1.0].map(|share| (it, share))) {
         let [mut together, mut own, mut retired] = [(); 3].map(|()| aggregation.grouper());
         for rows in [0, 7000, 3] {
