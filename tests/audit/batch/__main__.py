@@ -30,6 +30,7 @@ def main() -> int:
     parser.add_argument("--memory", default="768MiB", help="of each node; little makes jobs spill")
     parser.add_argument("--cached", action="store_true", help="instead, give nodes memory for a cache of columns")
     parser.add_argument("--embedded", action="store_true", help="use the embedded stores, and not etcd and S3")
+    parser.add_argument("--upgrade-from", type=Path, help="start on this binary, and roll to ours and back")
     parser.add_argument("--faults", nargs="+", default=[], help="only these kinds, as named in faults.py")
     parser.add_argument("--without", nargs="+", default=[], help="faults (or `all`), queries or checks: see README.md")
     parser.add_argument("--check-only", action="store_true")
@@ -37,7 +38,8 @@ def main() -> int:
     given = parser.parse_args()
     if given.cached:
         given.memory = column_cache.ROOMY
-    known = {"all", "unions", "stopped_reason", "whole_rows", *ANYWHERE, *WITH_NETWORK, *NAMES, *QUERIES}
+    known = {"all", "unions", "stopped_reason", "whole_rows", "saved", "versions"}
+    known |= {*ANYWHERE, *WITH_NETWORK, *NAMES, *QUERIES}
     if unknown := set(given.without) - known:
         parser.error(f"--without does not know {sorted(unknown)}")
     out = given.out.resolve()
@@ -54,8 +56,9 @@ def main() -> int:
         print(describe_waits(waits))
     if given.plant:
         from .plant import plant
+        from .plant_in_tables import plant_in_tables
 
-        is_good &= plant(out, lines)
+        is_good &= plant_in_tables(out, lines) & (bool(given.upgrade_from) or plant(out, lines))
     return 0 if is_good else 1
 
 

@@ -12,7 +12,10 @@ from pathlib import Path
 
 from .improvement import NARROWING_QUERIES, WIDTH_RATIO_MAX, narrowed_to
 from .oracle import judge
+from .saved import judge_saved
 from .statements import judge_statements
+from .upgrades import judge_upgrades
+from .versions import judge_versions
 from .workload import QUERIES
 
 ANSWERS, ENDINGS, ENDED = (
@@ -22,6 +25,8 @@ ANSWERS, ENDINGS, ENDED = (
 )
 #: While these last, a cluster may be unable to answer, so the clocks of P1 and P2 start again when they have healed.
 OUTAGES = ("kill_all", "kill_etcd_quorum", "pause_etcd_quorum", "store_away", "store_slow", "storm")
+#: A queued job refreshes at least every 5 s, and is overdue after 6 s.
+QUEUED_REFRESH_S = 6
 
 
 def load(out: Path) -> list[dict]:
@@ -57,7 +62,8 @@ class Checker:
 
     def accepted_at(self, op: int) -> float:
         replies = [line for line in self.replies["submit", op] if line["status"] == 200]
-        return min((line["t"] for line in replies + self.events[op] + [self.done.get(op)] if line), default=1e9)
+        answered = [done] if (done := self.done.get(op)) and done["outcome"] != "refused" else []
+        return min((line["t"] for line in replies + self.events[op] + answered), default=1e9)
 
     def answers_are_right(self) -> None:
         tasks, bits, misses = [], {}, defaultdict(dict)
@@ -99,6 +105,28 @@ class Checker:
     def statements_are_right(self) -> None:
         for promise, problem in judge_statements(self.out, self.of["statement"]):
             self.hold(promise, not problem, problem=problem)
+
+    def tables_and_builds_change_safely(self) -> None:
+        judge_saved(self.out, self.of, self.hold)
+        judge_versions(self.of, self.hold)
+        judge_upgrades(self.out, self.of, self.last_list_of_jobs(), self.hold)
+
+    def last_list_of_jobs(self) -> list[dict]:
+        return [line["reply"] for line in self.replies["jobs again", None] if line["status"] == 200][-1]
+
+    def queued_jobs_go_on(self) -> None:
+        for op, ask in self.asks.items():
+            own = [line for line in self.events[op] if line["reader"] == ask["client"]]
+            for at, line in enumerate(own):
+                if line["event"].get("state") != "queued":
+                    continue
+                self.hold("P93 a queued job has a place", line["event"].get("place", 0) >= 1, op, str(line))
+                after = next((it for it in own[at:] if it["event"]["type"] in (*ANSWERS, "error")), None)
+                is_watched = after and after["since"] == line["since"] and ask["query"] in NARROWING_QUERIES
+                if is_watched and not self.faults_in(line["t"], after["t"]):
+                    wait = after["t"] - line["t"]
+                    problem = f"waited {wait:.1f} s from {line['t']:.0f} s"
+                    self.hold("P109 a queued job refreshes", wait <= QUEUED_REFRESH_S, op, problem)
 
     def one_history(self) -> None:
         for op in self.asks:
@@ -165,7 +193,7 @@ class Checker:
         return waits
 
     def ends_as_it_should(self) -> None:
-        listed = [line["reply"] for line in self.replies["jobs again", None] if line["status"] == 200][-1]
+        listed = self.last_list_of_jobs()
         states, jobs = {job["job"]: job["state"] for job in listed}, defaultdict(set)
         for job in listed:
             self.hold("P22 no job hangs", job["state"] in ENDED, problem=str(job))
@@ -281,6 +309,7 @@ def too_wide(ask: dict, stopped: dict) -> str:
     for row, intervals in zip(rows, stopped.get("intervals", []), strict=False):
         for name, (low, high) in intervals.items() if row.get("n", least) >= least else ():
             size = max(0.02, (row[name] * (1 - row[name])) ** 0.5) if name == "late_rate" else abs(row[name])
+            size = max(0.2, size) if name == "r" else size
             if (high - low) / 2 > 1.01 * error * size and name not in stopped.get("so_far", []):
                 return f"{name} of {row} is within {low} and {high}, for an error of {error}"
     return ""
@@ -297,6 +326,8 @@ def check(out: Path, lines: list[dict]) -> dict[str, list]:
         getattr(checker, part)()
     for part in ("estimates_improve", "replies_are_right", "outputs_are_whole", "nodes_are_well"):
         getattr(checker, part)()
+    checker.queued_jobs_go_on()
+    checker.tables_and_builds_change_safely()
     return checker.verdicts
 
 

@@ -10,13 +10,14 @@ from contextlib import suppress
 from signal import SIGCONT, SIGSTOP, SIGTERM
 
 from .clients import Session
-from .lab import ETCD, STORE, Node, until
+from .lab import BINARY, ETCD, STORE, Node, until
 
 ANYWHERE = ["kill_intact", "kill_old", "kill_empty", "kill_two", "kill_all", "kill_in_recovery", "pause", "drain"]
 ANYWHERE += ["slow_node", "storm", "delete_samples", "corrupt_samples", "delete_sample_indexes"]
 WITH_NETWORK = ["isolate", "cut_from_peers", "cut_from_etcd", "cut_from_store", "deaf", "cut_pair"]
 WITH_NETWORK += ["kill_etcd_leader", "pause_etcd_leader", "kill_etcd_quorum", "pause_etcd_quorum"]
 WITH_NETWORK += ["minority", "minority_with_etcd", "store_slow", "store_away"]
+UPGRADING = ["change_builds", "change_builds", "change_builds", "kill_two", "pause"]
 
 
 def hold_still(process: subprocess.Popen) -> None:
@@ -120,6 +121,22 @@ class Faults:
             self.s.note("undrained", node=node.name)
             node.kill()
         node.start()
+
+    def change_builds(self):
+        """A rolling upgrade, or the way back. It pauses halfway, and gives no node long to drain."""
+        old, new = map(str, self.lab.builds)
+        self.lab.builds.reverse()
+        self.s.note("roll", is_to_ours=new == str(BINARY))
+        for place, node in enumerate(self.random.sample(self.lab.nodes, len(self.lab.nodes))):
+            if place == len(self.lab.nodes) // 2:
+                yield self.lab.nodes
+            node.signal(SIGTERM)
+            with suppress(subprocess.TimeoutExpired):
+                node.process.wait(self.random.choice([0, 3]))
+            node.kill()
+            node.command[node.command.index(old)] = new
+            node.start()
+            until(node.is_ready, 20)
 
     def cut(self, side: list[Node], others: list[Node], *hosts: str):
         self.lab.partition(side, others, hosts)

@@ -85,7 +85,7 @@ class Node(Process):
     def __init__(self, index: int, lab: "Lab", options: list):
         name, self.host = f"n{index}", f"{'127.0.0' if lab.embedded else '10.7.0'}.{10 + index}"
         self.url, self.dir = f"http://{self.host}:{HTTP_PORT}", lab.work / name
-        command = [BINARY, "node", "--name", name, "--dir", self.dir, "--allow-plain-text"]
+        command = [lab.builds[0], "node", "--name", name, "--dir", self.dir, "--allow-plain-text"]
         command += ["--listen", f"{self.host}:{HTTP_PORT}", "--exchange-listen", f"{self.host}:{EXCHANGE_PORT}"]
         command += ["--postgres-listen", f"{self.host}:{POSTGRES_PORT}", *options]
         if not lab.embedded:
@@ -112,7 +112,10 @@ class Node(Process):
 
 
 class Lab:
-    def __init__(self, work: Path, logs: Path, nodes: int, embedded: bool, memory: str = "768MiB"):
+    def __init__(self, work: Path, logs: Path, nodes: int, embedded: bool, memory: str, earlier: Path | None):
+        self.builds = (
+            [earlier.resolve(), BINARY] if earlier else [BINARY]
+        )  # Nodes run the first, or are changing to it.
         self.work, self.logs, self.embedded, self.token = work, logs, embedded, secrets.token_hex(16)
         self.outputs, self.etcd, self.store, self.s3 = work / "outputs", [], None, None
         for folder in (self.outputs, logs):

@@ -229,7 +229,7 @@ def measure_intervals(ask: dict, answer: dict, truth: list[dict], misses: dict) 
     truth = {tuple(row[key] for key in keys): row for row in truth}
     layout = "some files sorted" if FOLDERS[ask["table"]] in ("half", "grow") else "mixed"
     stage = "from 90%" if answer["coverage"] >= 0.9 else "below 90%"
-    kind = ask["query"] if ask["query"].startswith(("union", "percentile")) else "aggregates"
+    kind = ask["query"] if ask["query"].startswith(("union", "percentile", "census", "moments")) else "aggregates"
     for row, intervals in zip(answer["rows"], answer.get("intervals", []), strict=False):
         key = tuple(row[key] for key in keys)
         for name, (low, high) in intervals.items():

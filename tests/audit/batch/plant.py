@@ -123,7 +123,33 @@ def outgrow_the_budget(lines):
     lines.append({"kind": "memory", "t": 1, "node": "n0", "pid": 1, "share": 1.3})
 
 
+def refuse_a_good_submit(lines):
+    submit = next(line for line in lines if line.get("what") == "submit")
+    lines.append(submit | {"status": 400, "reply": {"message": "There is no table named churn"}})
+
+
+def queue(lines, place: int, early_s: float):
+    at = next(i for i, line in enumerate(lines) if line.get("event") is same_seq(lines, 0)[0])
+    client = next(line["client"] for line in lines if line["kind"] == "ask")
+    at = next(
+        i for i in range(at, len(lines)) if lines[i].get("reader") == client and "seq" in lines[i].get("event", {})
+    )
+    status = {"type": "status", "state": "queued", "place": place}
+    lines.insert(at, lines[at] | {"t": lines[at]["t"] - early_s, "event": status})
+
+
+def queue_with_no_place(lines):
+    queue(lines, 0, 0)
+
+
+def starve_a_queued_job(lines):
+    queue(lines, 1, 7)
+
+
 CORRUPTIONS = {
+    refuse_a_good_submit: "P33",
+    queue_with_no_place: "P93",
+    starve_a_queued_job: "P109",
     lose_a_record: "P4",
     count_a_record_twice_in_an_estimate: "P5 receipt",
     claim_a_chunk_that_was_not_read: "P5 receipt",

@@ -16,10 +16,13 @@ from support.api import Api
 from support.column_cache import HitWatcher
 from support.processes import cpu_s
 
+from . import upgrades
 from .clients import GRACE_S, HABITS, Client, Session
-from .faults import ANYWHERE, WITH_NETWORK, Faults
+from .faults import ANYWHERE, UPGRADING, WITH_NETWORK, Faults
 from .lab import Lab, until
+from .saved import Saver
 from .statements import HOSTILE, STATEMENTS, Asker, add_small_tables, chosen
+from .versions import Follower
 from .workload import FOLDERS, make_data
 
 
@@ -28,7 +31,7 @@ def record(out: Path, given: Namespace) -> None:
     for folder in ("work", "samples", "grown", "outputs"):
         (out / folder).mkdir(parents=True)
     make_data(out / "data", seed)
-    lab = Lab(out / "work", out / "logs", given.nodes, embedded, given.memory)
+    lab = Lab(out / "work", out / "logs", given.nodes, embedded, given.memory, given.upgrade_from)
     session = Session(lab, out, given.without)
     try:
         session.note("run", options=vars(given), cores=len(os.sched_getaffinity(0)), epoch=time.time())
@@ -38,12 +41,16 @@ def record(out: Path, given: Namespace) -> None:
         add_tables(admin)
         add_small_tables(admin)
         start(session, keep_time, session)
-        clients = [start(session, Client(session, f"{h}{i}", seed).run, h) for i, h in enumerate(HABITS)]
+        clients = start_changing_tables(session, seed, given.without)
+        habits = upgrades.HABITS if given.upgrade_from else HABITS
+        clients += [start(session, Client(session, f"{h}{i}", seed).run, h) for i, h in enumerate(habits)]
+        for i, table in enumerate(["scans", "scans", "half", "remote"] if given.upgrade_from else []):
+            clients.append(start(session, upgrades.Outliver(session, f"outliving{i}", seed).keep_asking, table))
         everyday, hostile = (chosen(statements, given.without) for statements in (STATEMENTS, HOSTILE))
         clients += [start(session, Asker(session, f"everyday{i}", seed).ask_everyday, everyday) for i in range(2)]
         clients.append(start(session, Asker(session, "hostile", seed).ask_hostile, hostile))
         start(session, back_up_folders, session)
-        kinds = given.faults or ANYWHERE + ([] if embedded else WITH_NETWORK)
+        kinds = given.faults or (UPGRADING if given.upgrade_from else ANYWHERE + ([] if embedded else WITH_NETWORK))
         faults.run(given.seconds, [kind for kind in kinds if not {kind, "all"} & set(given.without)])
         session.deadline = session.now() + GRACE_S
         session.closing.set()
@@ -53,6 +60,8 @@ def record(out: Path, given: Namespace) -> None:
             if "process" in ask:
                 ask["process"].kill()
         settle(admin, faults)
+        if "saved" not in given.without:
+            Saver(session, "last reader", seed).read_all()
         if cache_hits:
             session.note("cache", hits=cache_hits.most)
         session.note("end")
@@ -73,12 +82,25 @@ def start(session: Session, function, *arguments) -> threading.Thread:
     return thread
 
 
+def start_changing_tables(session: Session, seed: int, without: list[str]) -> list[threading.Thread]:
+    subjects = {
+        "saved": (Saver, ["keep_replacing", "keep_renaming", "keep_committing", "keep_reading"]),
+        "versions": (Follower, ["keep_changing", "keep_asking"]),
+    }
+    threads = []
+    for subject, (client, works) in subjects.items():
+        if subject not in without:
+            client(session, subject, seed).prepare()
+            threads += [start(session, getattr(client(session, work, seed), work)) for work in works]
+    return threads
+
+
 def add_tables(admin: Client) -> None:
     if admin.lab.s3:
         fs.copy_files(str(admin.s.out / "data" / "half"), "data/remote", destination_filesystem=admin.lab.s3)
     admin.growing()
     for name in FOLDERS.keys() - {"grow"}:
-        assert admin.add_table(name, **({"sample": "off"} if name == "halfraw" else {})) == 200
+        assert admin.add_table(name, **({"sample": "off"} if name in ("halfraw", "mixed") else {})) == 200
 
 
 def keep_time(session: Session) -> None:

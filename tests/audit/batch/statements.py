@@ -154,18 +154,29 @@ class Asker(Client):
     def ask_everyday(self, names: list[str]) -> None:
         for name in self.turns(names, pause_s=0.3):
             options = self.random.choice([{}, {"reducers": 3}, {"reducers": 3}, {"blocking": True}])
-            body, job, ending = {"sql": STATEMENTS[name].sql, **options}, None, None
-            key, columns = {"Idempotency-Key": f"statement-{next(self.s.numbers)}"}, []
-            for node in itertools.takewhile(lambda _: not self.s.is_late(), self.nodes()):
-                with suppress(*BROKEN):
-                    if not job:
-                        job, ending = self.send(node, body, key)
-                    if job:
-                        ending = self.read(node, job, columns)
-                if ending:
-                    break
-                time.sleep(0.1)
-            self.s.note("statement", name=name, options=options, job=job, columns=columns, ending=ending)
+            seen = self.see_to_end({"sql": STATEMENTS[name].sql, **options})
+            self.s.note("statement", name=name, options=options, **seen)
+
+    def see_to_end(self, body: dict, cancel_after_s: float | None = None) -> dict:
+        """Submits with one key and reads, at node after node. Submits again only if an upgrade asks for that."""
+        seen = {"began": self.s.now(), "job": None, "columns": [], "as_of": None, "ending": None}
+        key = {"Idempotency-Key": f"statement-{next(self.s.numbers)}"}
+        for node in itertools.takewhile(lambda _: not self.s.is_late(), self.nodes()):
+            with suppress(*BROKEN):
+                if not seen["job"]:
+                    seen["job"], seen["ending"] = self.send(node, body, key)
+                    if seen["job"] and cancel_after_s is not None:
+                        time.sleep(cancel_after_s)
+                        self.s.call("cancel statement", None, self.nodes(), "DELETE", f"/v1/jobs/{seen['job']}")
+                if seen["job"]:
+                    seen["ending"] = self.read(node, seen)
+            if seen["ending"]:
+                break
+            time.sleep(0.1)
+        if (ending := seen["ending"] or {}).get("code") == "build_changed" and ending.get("resubmit"):
+            self.s.note("resubmitted", sql=body["sql"], **seen)
+            return self.see_to_end(body, cancel_after_s)
+        return seen
 
     def ask_hostile(self, names: list[str]) -> None:
         """Sends each to one node only, and does not fail over, so that what spreads is spread by the cluster."""
@@ -195,13 +206,13 @@ class Asker(Client):
             reply = response.read()
         return (json.loads(reply)["job"], None) if response.status == 200 else (None, refusal(response.status, reply))
 
-    def read(self, node, job: str, columns: list[str]) -> dict | None:
-        with self.s.request(node, "GET", f"/v1/jobs/{job}/events", timeout=SILENCE_S) as response:
+    def read(self, node, seen: dict) -> dict | None:
+        with self.s.request(node, "GET", f"/v1/jobs/{seen['job']}/events", timeout=SILENCE_S) as response:
             if response.status != 200:
                 return refusal(response.status, response.read())
             for event in map(json.loads, self.s.lines(response)):
                 if event["type"] == "started":
-                    columns[:] = [column["name"] for column in event["columns"]]
+                    seen |= {"columns": [column["name"] for column in event["columns"]], "as_of": event.get("as_of")}
                 if event["type"] in ENDINGS:
                     return event
         return None

@@ -28,6 +28,7 @@ parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--seconds", type=int, default=300, help="how long the faults go on")
 parser.add_argument("--nodes", type=int, default=4)
 parser.add_argument("--cached", action="store_true", help="give nodes memory for a cache of columns")
+parser.add_argument("--upgrade-from", type=Path, help="start on this binary, which `change_builds` swaps with ours")
 parser.add_argument("--faults", type=lambda it: it.split(","), help="only these kinds: see faults.py")
 parser.add_argument(
     "--without", nargs="+", default=[], choices=sorted({*KINDS, *SUBJECTS}), help="not these faults, requests or checks"

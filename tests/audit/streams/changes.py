@@ -6,7 +6,7 @@ import time
 from collections import Counter
 
 from .clients import LATENESS, STREAM, Clients
-from .side_streams import DEFINITION, SideStreams
+from .side_streams import DEFINITION, LATENESS_S, SideStreams
 
 EXPIRING, RETENTION_S = "expiring", 20
 #: By then a query's pin has moved on, and the table's writer has had its turn, unless a fault is in the way.
@@ -38,9 +38,8 @@ class Changes:
             lateness, retention = f"{LATENESS + rng.choice([0, 1])}s", rng.choice(["1day", "off"])
             change = {"add_columns": f"added{number} INTEGER", "lateness": lateness, "retention": retention}
             status, text = self.clients.ask("PATCH", f"/v1/streams/{STREAM}", change)
-            self.note(
-                "altered", column=f"added{number}", status=status, reply=json.loads(text) if status == 200 else None
-            )
+            reply = json.loads(text) if status == 200 else None
+            self.note("altered", column=f"added{number}", change=change, status=status, reply=reply)
             if number % 3 == 1:
                 self.clients.add_partition()
 
@@ -62,10 +61,15 @@ class Changes:
 
 def judge_changes(record, expect) -> None:
     added = []
-    for it in (it for it in record["altered"] if it["status"] == 200):
+    for it in record["altered"]:
+        if not expect("P105 no fault refuses an alteration", it["status"] == 200, it):
+            continue
         added.append(it["column"])
-        columns = [column["name"] for column in it["reply"]["columns"]]
-        expect("P105 an alteration that was answered stays", set(added) <= set(columns), added, columns)
+        after_restart = [record["settled"][-1]["reply"]] if it is record["altered"][-1] and record["finished"] else []
+        for stream in (it["reply"], *after_restart):
+            columns, definition = [column["name"] for column in stream["columns"]], stream["definition"]
+            is_kept = all((definition[name] or "off") == it["change"][name] for name in ("lateness", "retention"))
+            expect("P105 an alteration that was answered stays", is_kept and set(added) <= set(columns), it, stream)
     sends = [it for it in record["side_send"] if it["stream"] == EXPIRING and it["status"] == 200]
     sent_at, timings = {id: it["began"] for it in sends for id in it["ids"]}, {}
     for table in record["expiring_table"]:
@@ -77,5 +81,6 @@ def judge_changes(record, expect) -> None:
         timings |= {it["id"]: it["_timing"] for it in table["rows"]}
     for read in (it for it in record["side_windows"] if it["when"] == EXPIRING):
         copies = Counter(row["id"] for window in read["windows"] for row in window["rows"])
-        for id, timing in timings.items():
+        timely = {id: "on_time" for it in sends for id in it["ids"] if it["t"] < it["dated"] + LATENESS_S}
+        for id, timing in (timings | timely).items():
             expect("P106 retention takes nothing from a window", copies[id] == (timing == "on_time"), id, copies[id])

@@ -12,6 +12,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from .alerts import judge_alerts
 from .changes import judge_changes
 from .queries import QUERIES
 from .side_streams import judge_side_streams
@@ -85,6 +86,7 @@ class Checker:
             self.expect("P0 the cache of columns was used", it["hits"], it)
         judge_side_streams(self.record, self.expect)
         judge_changes(self.record, self.expect)
+        judge_alerts(self.record, self.expect)
         judge_sinks(self.record, self.windows, self.expect)
         if self.expect(
             "P22 the run reaches its end",

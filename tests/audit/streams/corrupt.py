@@ -1,5 +1,6 @@
 """Plants one error at a time in a record, and demands that the check meant for it fails more often than before."""
 
+import json
 from pathlib import Path
 
 import pyarrow as pa
@@ -39,8 +40,62 @@ def sights(record: Record, text: dict) -> list[dict]:
 
 @breaks("P104 a webhook gets each window, with one key and body")
 def a_webhook_misses_a_window(record):
-    sink = next(it for it in record["sink"] if it["to"] == "webhook")
+    sink = next(it for it in record["sink"] if it["to"] == "flaky")
     sink["messages"] = [it for it in sink["messages"] if not it[0].endswith("-5")]
+
+
+def side_windows(record: Record, when: str) -> list[dict]:
+    return next(it["windows"] for it in record["side_windows"] if it["when"] == when)
+
+
+@breaks("P114 a sink that was down skips nothing")
+def a_sink_comes_back_without_its_first_window(record):
+    sink = next(it for it in record["sink"] if it["to"] == "down")
+    sink["messages"] = [it for it in sink["messages"] if not it[0].endswith("-1")]
+
+
+@breaks("P114 an alert's sink gets just the windows with rows")
+def a_false_alert_is_sent(record):
+    quiet = next(it for it in side_windows(record, "silence") if not it["rows"])
+    next(it for it in record["sink"] if it["to"] == "alert")["messages"].append(["key", json.dumps(quiet)])
+
+
+@breaks("P116 no empty window is skipped")
+def an_empty_window_is_skipped(record):
+    windows = side_windows(record, "silence")
+    first = next(at for at, it in enumerate(windows) if not it["rows"])
+    windows.remove(next(it for it in windows[first:] if it["rows"]))
+
+
+@breaks("P116 just the empty windows alert")
+def a_silence_raises_no_alert(record):
+    next(it for it in side_windows(record, "silence") if it["rows"])["rows"] = []
+
+
+@breaks("P117 earlier windows count once")
+def a_running_total_starts_afresh(record):
+    side_windows(record, "totals")[-1]["rows"][0]["total"] = 0
+
+
+@breaks("P118 a record has the columns of its time")
+def a_node_misses_a_new_column(record):
+    record["feed_table"][0]["rows"][0]["bay0"] = None
+
+
+@breaks("P105 no fault refuses an alteration")
+def an_alteration_is_refused(record):
+    record["altered"][0]["status"] = 500
+
+
+@breaks("P105 an alteration that was answered stays")
+def a_restart_loses_the_lateness(record):
+    record["settled"][-1]["reply"]["definition"]["lateness"] = "9s"
+
+
+@breaks("P106 retention takes nothing from a window")
+def an_expiring_record_never_appears(record):
+    send = next(it for it in record["side_send"] if it["stream"] == "expiring" and it["status"] == 200)
+    record["side_send"].append(send | {"ids": [-1], "dated": send["t"]})
 
 
 @breaks("P8 no acknowledged record is lost")

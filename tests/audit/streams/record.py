@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from support.api import Api
 from support.column_cache import HitWatcher
 
+from .alerts import Alerts
 from .changes import Changes
 from .clients import AHEAD, LATENESS, PARTITIONS, REGIONS, SCHEMA, STREAM, Clients, Recorder, iso
 from .faults import Faults
@@ -22,7 +23,7 @@ from .world import World
 
 #: What `--without` can leave out, besides faults.
 SUBJECTS = ["dropped_streams", "changed_lookups", "bad_values", "backlogs", "late_records", "stopped_reason"]
-SUBJECTS += ["sinks", "lookups_changed_at_once", "changes"]
+SUBJECTS += ["sinks", "lookups_changed_at_once", "changes", "alerts"]
 PATIENCE = 180  # for all that must happen once every fault has healed
 
 
@@ -79,13 +80,14 @@ def record(binary: Path, out: Path, given) -> None:
         for name in QUERIES:
             if name not in given.without:
                 start(name, name)
-        sinks = None if "sinks" in given.without else Sinks(clients)
+        side_streams = SideStreams(clients, seconds, given.without)
         # A query must go on with the rows that it had at its submit, whether or not it has published a window yet.
         changed = [(k, region, factor + 10) for k, region, factor in REGIONS[5:]]
         add_lookup(world, "tariffs", changed)
-        side_streams = SideStreams(clients, seconds, given.without)
+        alerts = None if "alerts" in given.without else Alerts(clients, side_streams)
+        sinks = None if "sinks" in given.without else Sinks(clients, has_alert=bool(alerts))
         changes = None if "changes" in given.without else Changes(clients, side_streams)
-        side_clients = side_streams.start() + (changes.start() if changes else [])
+        side_clients = side_streams.start() + (changes.start() if changes else []) + (alerts.start() if alerts else [])
         began = time.time()
         clients.send(
             random.Random(seed), clients.batch(random.Random(seed), True, [began])
@@ -132,6 +134,8 @@ def record(binary: Path, out: Path, given) -> None:
             clients.read_to_end(job)
             if (found := clients.rows(f'SELECT * EXCLUDE (window_start, window_end) FROM "windows_{job}"')) is not None:
                 note("window_table", job=job, rows=found.to_pylist())
+        if alerts:
+            alerts.finish()
         if sinks:
             sinks.finish()
         dump(clients, out, "after")

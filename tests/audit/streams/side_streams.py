@@ -11,7 +11,8 @@ from .clients import BROKEN, Clients, iso
 
 DROPPED = ("brief_cancelled", "brief_running")
 BACKLOGGED = "backlogged"
-DEFINITION = ("--schema", "ts TIMESTAMP, id BIGINT", "--time", "ts", "--lateness", "2s", "--partitions", 2)
+LATENESS_S = 2
+DEFINITION = ("--schema", "ts TIMESTAMP, id BIGINT", "--time", "ts", "--lateness", f"{LATENESS_S}s", "--partitions", 2)
 AGAIN = (-1, 0, 429, 503)
 
 
@@ -38,12 +39,13 @@ class SideStreams:
         if self.has_backlogs and (found := self.clients.rows(f"SELECT id, _timing FROM {BACKLOGGED}")) is not None:
             self.note("backlog_table", rows=found.to_pylist())
 
-    def send(self, stream: str, times: list[float]) -> None:
-        records = [{"ts": iso(int(moment * 1000)), "id": next(self.ids)} for moment in times]
+    def send(self, stream: str, times: list[float], **values: int) -> None:
+        records = [{"ts": iso(int(moment * 1000)), "id": next(self.ids), **values} for moment in times]
         body, key = "\n".join(map(json.dumps, records)).encode(), {"Idempotency-Key": f"side-{records[0]['id']}"}
         began = time.time()
         status, _ = self.clients.ask("POST", f"/v1/streams/{stream}/records", body, key, patience=4)
-        self.note("side_send", stream=stream, began=began, status=status, ids=[it["id"] for it in records])
+        ids = [it["id"] for it in records]
+        self.note("side_send", stream=stream, began=began, status=status, ids=ids, dated=min(times), values=values)
 
     def send_backlogs(self, rng, stream: str) -> None:
         """The only sender, always in order: it loads old records, and then is by turns live, offline and behind."""

@@ -111,9 +111,10 @@ class World(ExitStack):
     def __init__(self, binary: Path, folder: Path, given, note):
         """`given` has the command's options."""
         super().__init__()
-        self.binary, self.folder, self.setup, self.given, self.note = binary, folder, given.setup, given, note
+        self.folder, self.setup, self.given, self.note = folder, given.setup, given, note
         self.logs = folder / "logs"
-        self.builds = [binary]  # The first is the one that nodes run, or are changing to.
+        # The first is the one that nodes run, or are changing to.
+        self.builds = [given.upgrade_from.resolve(), binary] if given.upgrade_from else [binary]
         self.token = secrets.token_hex(16)
         self.environment = {k: v for k, v in os.environ.items() if not k.startswith("FIRSTLIGHT_")}
         self.environment["FIRSTLIGHT_TOKEN"] = self.token
@@ -129,7 +130,7 @@ class World(ExitStack):
         for number in range(self.given.nodes):
             name, ports, group = f"node-{number}", free_ports(3), FIRST_GROUP + number
             command = [
-                self.binary,
+                self.builds[0],
                 "node",
                 "--name",
                 name,
@@ -248,7 +249,7 @@ class World(ExitStack):
     def run(self, *words) -> str:
         urls = ",".join(f"http://{node.address}" for node in self.nodes)
         done = subprocess.run(
-            [self.binary, *map(str, words), "--cluster", urls],
+            [self.builds[0], *map(str, words), "--cluster", urls],
             env=self.environment,
             capture_output=True,
             text=True,
