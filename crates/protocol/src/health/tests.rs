@@ -168,7 +168,7 @@ fn a_peer_whose_lateness_is_fading_is_not_found_starved_any_sooner() {
     let (mut observer, mut peaks) = (Observer::new(Timeouts::default()), super::vitals::Peaks::default());
     observer.run(1000, TICK);
     for gap in [20 * TICK].into_iter().chain([TICK; 20]) {
-        observer.detector.on_heard(node(1), Some(peaks.on_tick(gap, 15, 1)));
+        observer.detector.on_heard(node(1), Some(peaks.on_tick(gap, 15, 1, 0)));
         observer.run(100, TICK);
     }
     assert_eq!(observer.verdicts, []);

@@ -169,8 +169,7 @@ impl<E> JobEntry<E> {
 
     /// The job's rank among the openings.
     pub(super) fn rank(&self) -> u32 {
-        let has_answer_tasks = !self.brief_tasks.is_empty() || !self.answer_tasks.is_empty();
-        let width = self.demand.width.min(if has_answer_tasks { ANSWERING_WIDTH_MAX } else { u32::MAX });
+        let width = self.demand.width.min(if self.tasks.has_answers() { ANSWERING_WIDTH_MAX } else { u32::MAX });
         let doublings = (1 + self.cost().as_micros() * u128::from(width) / COST_GRAIN.as_micros()).ilog2();
         doublings + FIRST_ESTIMATE_RANKS * u32::from(self.demand.has_estimate)
     }

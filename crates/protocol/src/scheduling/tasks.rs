@@ -79,6 +79,10 @@ impl<E> Tasks<E> {
         !self.brief.is_empty()
     }
 
+    pub(super) fn has_answers(&self) -> bool {
+        self.has_brief() || !self.answer.is_empty()
+    }
+
     pub(super) fn has_any(&self, allowed: Allowed) -> bool {
         let has_long = allowed.answer && !self.answer.is_empty() || allowed.other && !self.other.is_empty();
         self.has_brief() || allowed.shuffle && !self.shuffle.is_empty() || has_long
