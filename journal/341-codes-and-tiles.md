@@ -49,3 +49,23 @@ The shares are of the new small rush's profile, grouped by judgement.
 - A usable estimate rests on about a million rows, so 17 ms is already over the goal of 15 ns a row. On the orders, the old build's way there was about 39% mapping, 21% planning and 26% network threads and metadata.
   No kernel can reach that goal. Planning once, and fewer writes, are next.
 - A first read is about half zstd, which the peers pay too. The same build took 32 ns a row, against a floor of 18.
+
+## Beside the peers
+
+One run of `peers` for each table, and one of `cost`, on eight cores at a load of 20 to 90. No quiet machine was free. The build was `9089397c`, with two switches compiled in and left on.
+Every answer was right. The old build was not run at this size, so part of the gain over [230](230-what-early-answers-add.md#beside-the-peers) is the larger table's.
+
+| CPU over the best peer's | 150 million scans | 20 million orders | Goal |
+| --- | --- | --- | --- |
+| 80 queries, warm | 0.36 | **0.83** | 0.4 |
+| The same, on 4 GiB; with no cache on disk | 0.23; 0.21 | **0.43; 0.40** | 0.25 |
+| The main query, warm | **0.34**: 0.44, then 0.23 | **0.92** | 0.25 |
+| Its first read, on 1 GiB | **0.95** | **0.93** | 0.9 |
+| The same after a large job, over warm | 0.66, or 0.97 of the better warm try | | 1.2 |
+| The cache's bytes a row | 14.8 | 14.4 | 18 |
+| 80 queries, over `--blocking` | **1.56** | **1.27** | 1.15 |
+| To a usable estimate, ns a row | **24.6** | **27.0** | 15 |
+
+- **The ratio to `--blocking` is worse than the 1.34 to 1.41 of 230.** Quicker kernels probably shrank the part that both share. That was not profiled.
+- **`customers_by_depot` took 47 and then 27 ns a row, where 230 had 23,** and `transit_by_service` 209 and then 66. First tries pay for fresh memory. This build also narrows
+  distinct counts after the sample. The causes were not separated.
