@@ -8,9 +8,6 @@ use std::time::Duration;
 /// A class saves up its floor for at most this long.
 const SAVINGS_MAX: Duration = Duration::from_millis(100);
 
-/// Openings come in bursts, and save up for this long. So a rush has a busy node to itself for about a second.
-const OPENING_SAVINGS_MAX: Duration = Duration::from_millis(2500);
-
 /// A class that has had more than its floor waits at most this long to pay that back. So a brief rush of new queries
 /// has the node to itself.
 const DEBT_MAX: Duration = Duration::from_secs(2);
@@ -81,8 +78,7 @@ impl Floors {
     pub(super) fn charge(&mut self, charged: Class, time: Duration) {
         for (class, owed_s) in Class::ALL.into_iter().zip(&mut self.0) {
             let balance_s = *owed_s + (class.floor() - f64::from(class == charged)) * time.as_secs_f64();
-            let savings_max = if class == Class::Opening { OPENING_SAVINGS_MAX } else { SAVINGS_MAX };
-            let [debt_max_s, savings_max_s] = [DEBT_MAX, savings_max].map(|it| class.floor() * it.as_secs_f64());
+            let [debt_max_s, savings_max_s] = [DEBT_MAX, SAVINGS_MAX].map(|it| class.floor() * it.as_secs_f64());
             *owed_s = balance_s.clamp(-debt_max_s, savings_max_s);
         }
     }
