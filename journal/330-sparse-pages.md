@@ -28,14 +28,24 @@ A mapper's merges decide again, and a reducer always aggregates. With it came fo
 Twelve nodes of one thread on a shared machine, one reducer, and a sample of 8 million rows with 50,000 uneven keys. Each query keeps a sixth of the rows unless it says otherwise, and stops at the sample's end.
 The builds took turns, and the figures are medians of three. CPU varies by about 20%. **Rows and intervals were identical in every case.**
 
-@@TABLE@@
+| A count, and | MB between nodes: old; new | CPU seconds in all | On the reducer's node |
+| --- | --- | --- | --- |
+| A mean weight | 24.2; 3.5 | 0.85; 0.39 | 0.31; 0.15 |
+| The same of all the rows, about 13 for each group and node | 46.1; 18.3 | 1.67; 1.13 | 0.50; 0.40 |
+| A rate | 5.4; 2.0 | 0.56; 0.33 | 0.21; 0.13 |
+| A mean of logarithms, which do not pack | 27.3; 9.9 | 0.85; 0.37 | 0.27; 0.15 |
+| A mean weight, by a text key | 25.6; 5.5 | 1.07; 0.61 | 0.36; 0.21 |
+| A sum of charges, by two keys with NULLs | 23.2; 3.8 | 0.87; 0.48 | 0.30; 0.17 |
+| A deviation and a sum, which ran to the exact answer | 172; 105 | 5.2; 4.1 | 1.55; 1.01 |
 
-The changes had no switches, so only the last was measured by itself.
+**The bytes fell several times, but the reducer's CPU by half at best.** That node also plans, coordinates and maps.
+
+The changes had no switches, so only the last was measured by itself, with always aggregating at the reducer. **It showed no gain here**: that node took 0.15 s before and after.
 
 ## Wrong guesses
 
-- That the reducer's time would fall with its bytes. With the bytes at a seventh, it had fallen by only a third. Its state had stayed sparse, so it aggregated all the rows again for each
-  estimate, and then for each of seven levels apart.
+- That the reducer's time would fall with its bytes. With the bytes at a seventh, it had fallen by only a third. Adding up each level's totals as doubles, and not exactly, took it from 0.21 s to 0.15.
+- That the rest went to aggregating its sparse state again for each estimate, and for each level apart. Ending both changed nothing measurable, and no profile was taken afterwards.
 
 ## What is left
 

@@ -33,7 +33,22 @@ The profile is flat: ranks are 12%, and nothing else is over 5%. Each figure is 
 
 ## Beside the peers
 
-@@PEERS@@
+30 million `compacted` rows, eight threads, and DuckDB on its own storage, in turn on a machine whose load was about 100 on 32 cores. CPU ns a row, as medians and ranges of five runs, or
+three for the last five queries, which ran on a slightly earlier build. Every answer matched DuckDB's. The new build has others' changes too.
+
+| | DuckDB | Old | New |
+| --- | --- | --- | --- |
+| `top_customers` | 47 (46 to 50) | 34 (28 to 38) | 36 (33 to 67) |
+| `customers_by_depot` | 48 (47 to 50) | 29 (27 to 30) | 23 (23 to 27) |
+| `transit_by_service` | 214 (210 to 219) | 78 (77 to 89) | 79 (75 to 138) |
+| A top k by a text key | 145 (135 to 162) | 142 (137 to 151) | 137 (133 to 154) |
+| By depot and customer | 63 (55 to 76) | 69 (62 to 75) | 62 (62 to 80) |
+| By a key that is a third NULL | 93 (92 to 98) | 129 (120 to 204) | 118 (110 to 172) |
+| The heaviest shipments | 88 (84 to 88) | 136 (129 to 153) | 124 (122 to 186) |
+| Distinct times | 55 (50 to 66) | 42 (40 to 42) | 42 (40 to 43) |
+
+**No gain on the three is clear of the noise.** An earlier pair of runs had `top_customers` fall from 36 to 31, and `customers_by_depot` rise from 22 to 26, once its estimates narrowed past the sample.
+ClickHouse, the better peer, was not run, so the ratios of [230](230-what-early-answers-add.md#beside-the-peers) stand, and **`top_customers` still misses the goal**.
 
 ## The roofline
 

@@ -104,7 +104,7 @@ def test_the_smallest_budgets_still_run_a_job_that_fits(start, reference, refere
 
 
 def test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes(start, reference, reference_oracle):
-    cluster = start(nodes=3, memory="16MiB", disk="12MiB")
+    cluster = start(nodes=3, memory="16MiB", disk="7MiB")
     cluster.add_tables(reference)
     events = cluster.api.run(TOP_CUSTOMERS.sql)
     assert events[-1]["type"] == "final", events[-1]
