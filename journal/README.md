@@ -105,6 +105,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 242 [The blocks that an id is in](242-lists-of-blocks.md)
 - 243 [Joined aggregates](243-joined-aggregates.md)
 - 244 [The neediest blocks first](244-the-neediest-blocks-first.md)
+- 350 [A census of the keys, for a table with no sample](350-a-census-of-the-keys.md)
+- 351 [More kinds of interval, and more that narrow](351-more-kinds-of-interval.md)
+- 352 [Rows until usable: still unmeasured](352-rows-until-usable.md)
 
 ## Streams and windows
 
