@@ -53,7 +53,7 @@ pub(crate) struct Accepted {
 pub enum SubmitError {
     /// The idempotency key names a job that a different request started.
     KeyReused,
-    /// This node can keep no more queued jobs refreshed, and the user has at least their share of them.
+    /// This node can keep up with no more jobs, and the user has at least their share of them.
     Overloaded,
     /// The job could not be planned or stored.
     Failed(Failure),
@@ -128,7 +128,8 @@ impl Submitter {
         let _counted = self.under_way.enter();
         let request = request_digest(user, &submission);
         let (stops_early, share) = (submission.options.until_error.is_some(), self.planner.pool.queued_refresh_share());
-        let is_refused = self.runner.waitlist.waitlist.lock().refuses(user, stops_early, share);
+        let is_refused = self.planner.pool.is_swamped_by(user)
+            || self.runner.waitlist.waitlist.lock().refuses(user, stops_early, share);
         // A repeat is owed the job that its first attempt started.
         if is_refused && (!may_repeat || self.records.plan_without_text(id).await?.is_none()) {
             return Err(SubmitError::Overloaded);
@@ -170,7 +171,8 @@ impl Submitter {
                 return Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), updates: None });
             }
             let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
-            let stored = self.records.plan_and_request(id).await?.ok_or_else(vanished)?;
+            // A write that missed its deadline leads here, so the store is probably still slow.
+            let stored = retry_briefly(|| self.records.plan_and_request(id)).await?.ok_or_else(vanished)?;
             // If the stored plan is this very one, then its output's hidden folder belongs to the job.
             if stored.0 != *plan {
                 output::discard(&plan).await;
