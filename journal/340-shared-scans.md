@@ -27,6 +27,12 @@ Why fewer chunks ride with early answers was not found out. A job rides only onc
 
 The first build shared nothing, yet mapped every rider: it dropped their pages. Only the counter showed that, so the test asserts on it.
 
+## A costly rider
+
+Review found that the riders' time was looked at only between riders, so the first one's chunk always ran to its end in the leader's turn. A cheap query could so go at the pace
+of the costliest on its table. A rider's chunk is now given up at its next check once it has taken six times the leader's, and at least 50 ms.
+Three failed rides in a row end a job's riding. One would be too few, since page faults can make any chunk slow. The figures above are from before this.
+
 ## What is left
 
 - Object stores and several nodes were not measured. On a large cluster a queued job is on few nodes, and rides only there.

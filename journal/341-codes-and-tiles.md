@@ -69,3 +69,5 @@ Every answer was right. The old build was not run at this size, so part of the g
 - **The ratio to `--blocking` is worse than the 1.34 to 1.41 of 230.** Quicker kernels probably shrank the part that both share. That was not profiled.
 - **`customers_by_depot` took 47 and then 27 ns a row, where 230 had 23,** and `transit_by_service` 209 and then 66. First tries pay for fresh memory. This build also narrows
   distinct counts after the sample. The causes were not separated.
+- Review then ran the released build and the merged one in turn on `customers_by_depot`: 40 million rows, a sample of 1/28, six threads, at a load of about 250. **It found no regression.**
+  The first tries took 96 and 102 ns a row. The medians of the next five were 28.5 (21 to 33) and 24.5 (23 to 32), and of six with `--blocking`, 16.7 and 16.5.

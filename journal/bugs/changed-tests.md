@@ -167,6 +167,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_kafka.py` (`no_window_closes_without_the_records_of_a_new_partition`, `offsets_that_expire_unread_stop_the_stream`) and `tests/external/test_topic_history.py`: they demanded that a stream stop when its topic gains a partition. A stream now follows it. The first window must hold the new partition's record, the table must hold it as on time, and a halt for lost offsets must outlast the growth. The warning on a stopped stream's answers, which the last of them also checked, is demanded by `test_changing_topics.py`. Second reader: as strict, and called for. A window that lacked the new partition's record would count 1, and fail. `test_openapi.py` only gains `PATCH` among the methods that it compares, which is stricter.
 - With [views and saved tables](../260-views-and-saved-tables.md), `tests/sql/test_sql.py` demands that `DROP TABLE` of an added table name `table drop`, and refuses `CREATE INDEX` in place of `CREATE TABLE ... AS`. `tests/api/test_postgres_tools.py` demands that a temporary view be read in its own session, and the table in another, where it demanded a refusal. Second reader, by reading and running them: reversed by decision, and as strict. Both statements must still be refused with advice, the view must still be listed in one session only, and each session's count is now exact.
 - `tests/streams/test_across_windows.py` demanded that every function across windows be refused. [Those that look back in the order of the windows now run](../280-alerts.md), so seven of its twelve refusals became checks of values, against DuckDB or by hand. The other five stay, with nine new ones. The test that read such values from the table of windows went, since `test_windows.py` queries that table. Second reader, by reading and running it: reversed by decision, and as strict. Each former refusal has exact values or is still refused, and the five queries within a window keep theirs. Over 50 other calls matched DuckDB or were refused.
+- `crates/compute/src/aggregate/state/limbs.rs::limbs_give_the_bytes_that_the_general_way_does` now covers [squares and products](../341-codes-and-tiles.md) too. Second reader, by reading and running it: stricter. Every former shape stays.
 - `tests/api/test_dashboards.py::test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone`: it demanded that 13 queries be refused outside UTC. It now demands the answer in Tokyo of 11, and still the refusal of the two that go to the catalog. Second reader, by reading: reversed by decision. All 13 queries stay. Each of the 11 demands its rows, and that of `current_date` is reworded to be checkable.
 - `tests/sql/test_sql.py::REFUSALS`, `tests/sql/slt/casts.slt` and `crates/sql/src/tests/planning.rs::what_cannot_be_repeated_or_is_not_a_query_is_refused`: `string_agg`, `array_agg`, `DISTINCT ON` and a cast to `JSON` were to be refused, and now run. `test_ordered_aggregates.py` and `test_builtins.py` demand DuckDB's answers and a fixed order of ties. `first_value` is still refused, with other advice. Second reader, by reading: reversed by decision. Each refusal that went has a check of values, and a number or a list as `JSON` is still refused.
 - `tests/faults/test_membership.py::test_another_build_neither_joins_nor_resumes_a_job` demanded that a node of another build not start, and that a batch job fail under it. [Builds may now share a cluster](../282-rolling-upgrades.md). `tests/faults/test_rolling_upgrade.py` demands instead that such a node map no chunk of the other's job, nor take it over when its coordinator dies; and it still demands the same failure once the old build is gone, and that a node of another stored format is refused. Second reader, by reading and running it: reversed by decision, and as strict. The other build's counts of mapped chunks and of takeovers must both be zero, and the answer exact.
@@ -183,5 +184,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Awaiting a second reader.
 - `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Awaiting a second reader.
 - `tests/faults/test_limits.py::test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table`: its million rows now pass, and a new case of three million is the expected failure. `tests/faults/test_long_merges.py` lost its mark of one. No limit changed. Awaiting a second reader.
-- `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Awaiting a second reader.
+- `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Second reader, by reading and running it: as strict. The pages must still be equal, and the mapper asks the same question before it takes one pass.
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. Awaiting a second reader.

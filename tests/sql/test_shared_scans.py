@@ -7,6 +7,7 @@ import pytest
 
 from support import data
 from support.cluster import Cluster, running_cluster
+from support.events import final
 from support.oracle import Oracle
 from support.pause_points import held_in_scan
 from support.processes import wait_until
@@ -62,3 +63,14 @@ def test_a_scan_that_is_behind_another_is_mapped_from_that_ones_reads(cluster, t
 def test_a_riders_error_is_its_own(cluster):
     sql = "SELECT sum(CASE WHEN scan_time > TIMESTAMP '2026-12-30 23:00:00' THEN service::INT END) FROM scans"
     assert "cast" in run_behind_the_leader(cluster, sql)[-1]["message"].lower()
+
+
+def test_a_cheap_query_gives_up_a_costly_ones_chunks_which_that_then_maps_itself(cluster, tmp_path):
+    rows = data.select("SELECT 1000 + i AS id FROM range(4000) AS numbers(i)")
+    cluster.add_table("t", data.write_parquet(tmp_path / "t.parquet", rows, block_rows=1000).path)
+    costly = "SELECT sum(levenshtein(repeat(id::VARCHAR, 200), repeat('x', 800))) AS edits FROM t"
+    with held_in_scan(0) as comment:
+        job = cluster.api.submit(f"{costly} {comment}", blocking=True)
+        assert final(cluster.api.run("SELECT sum(id) AS ids FROM t", blocking=True))["rows"] == [{"ids": 11_998_000}]
+    assert final(list(cluster.api.watch(job)))["rows"] == [{"edits": 4000 * 800}]
+    assert total(cluster, "chunks_shared") == 0

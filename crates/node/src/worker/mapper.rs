@@ -5,8 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use firstlight_compute::budget::Pause;
 use firstlight_compute::{MapOutput, Program, Result};
-use firstlight_model::JobId;
 use firstlight_protocol::{ChunkOutcome, ChunkTotals, ChunkWork};
 
 use super::data::Data;
@@ -25,15 +25,15 @@ pub(super) fn map_chunk(
     let (began, used_before) = (Instant::now(), own_thread_time());
     // A user's code runs in another process or thread, whose processor time is not known here.
     let took = || if scope.is_user_code() { began.elapsed() } else { own_thread_time().saturating_sub(used_before) };
-    run_mapping(scope, scope.job.id, || {
+    let pause = scope.pool().pause(Priority::Of(scope.job.id), scope.ended.clone());
+    run_mapping(scope, pause, || {
         let output = ready.map_or_else(|| program.map(&work.chunk), Ok)?;
         add_to_parcel(work, output, &program, took)
     })
 }
 
-/// Runs a job's `mapping`, charged to its account, in the turn of the job `scheduled`. A panic becomes a failure.
-pub(super) fn run_mapping<T>(scope: &JobScope, scheduled: JobId, mapping: impl FnOnce() -> Result<T>) -> Result<T> {
-    let pause = scope.pool().pause(Priority::Of(scheduled), scope.ended.clone());
+/// Runs a job's `mapping`, charged to its account. A panic becomes a failure.
+pub(super) fn run_mapping<T>(scope: &JobScope, pause: Pause, mapping: impl FnOnce() -> Result<T>) -> Result<T> {
     let task = || scope.account().run(pause, mapping);
     catch_unwind(AssertUnwindSafe(task)).unwrap_or_else(|panic| Err(failure_of_panic(&*panic)))
 }

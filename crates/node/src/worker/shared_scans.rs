@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use firstlight_compute::budget::Pause;
 use firstlight_compute::{Fetch, MapOutput, Program};
-use firstlight_model::{BlockId, Chunk, JobId, MapId};
+use firstlight_model::{BlockId, Chunk, Failure, JobId, MapId};
 use firstlight_protocol::{Assignment, Phase};
 use firstlight_storage::tables::{SharedRead, Table};
 use parking_lot::{Mutex, RwLock};
@@ -19,10 +20,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::mapper::run_mapping;
 use super::scope::JobScope;
-use crate::scheduler::own_thread_time;
+use crate::scheduler::{Priority, own_thread_time};
 
 /// Riders may take this many times as long as their leader's own chunk did, which bounds how much they slow it.
 const RIDERS_TIME_FACTOR: u32 = 6;
+
+/// A rider's chunk is given up if it alone takes longer than all may, and longer than this.
+const GIVE_UP_MIN: Duration = Duration::from_millis(50);
+
+/// A job stops riding when this many rides in a row gave it no page. One may be given up by chance.
+const FAILED_RIDES_MAX: u32 = 3;
 
 /// A job with a larger page than this stops riding. Its block's columns would take no more room.
 const PAGE_BYTES_MAX: usize = 256 << 10;
@@ -64,6 +71,8 @@ struct Progress {
     chunks: HashMap<MapId, HashMap<BlockId, Chunk>>,
     /// The pages that are put aside, each with its room, or `None` while a leader is making it.
     pages: HashMap<BlockId, Option<(MapOutput, OwnedSemaphorePermit)>>,
+    /// How many of the latest rides, in a row, gave no page.
+    failed_rides: u32,
     has_stopped_riding: bool,
 }
 
@@ -167,21 +176,37 @@ impl SharedScan {
 impl Ride {
     /// Maps the block for the riders, given how long it `took` the leader.
     pub(super) fn map_for_riders(self, took: Duration) {
-        let end = own_thread_time() + took * RIDERS_TIME_FACTOR;
+        let allowed = took * RIDERS_TIME_FACTOR;
+        let end = own_thread_time() + allowed;
         for rider in self.riders.iter().take_while(|_| own_thread_time() <= end) {
             let Ok(mut room) = self.room.clone().try_acquire_many_owned(PAGE_BYTES_MAX as u32) else { return };
             let Some((program, chunk)) = rider.scope.job.loaded_program().zip(rider.claim(self.block)) else {
                 continue;
             };
+            let pause = rider.scope.pool().pause(Priority::Of(self.leader), rider.scope.ended.clone());
+            let pause = giving_up_after(allowed.max(GIVE_UP_MIN), pause);
             // After a failure, the rider's own worker maps the chunk again, and reports what happens then.
-            let output = run_mapping(&rider.scope, self.leader, || program.map(&chunk)).ok();
+            let output = run_mapping(&rider.scope, pause, || program.map(&chunk)).ok();
             let room = output.as_ref().and_then(|output| room.split(output.page.batch().get_array_memory_size()));
             let mut progress = rider.progress.lock();
-            progress.has_stopped_riding |= room.is_none();
+            progress.failed_rides = if room.is_some() { 0 } else { progress.failed_rides + 1 };
+            progress.has_stopped_riding |= progress.failed_rides >= FAILED_RIDES_MAX;
             // The entry is gone if that worker has come to the block meanwhile.
-            progress.pages.entry(self.block).and_modify(|page| *page = output.zip(room));
+            if let (Some(_), Some(page)) = (progress.pages.remove(&self.block), output.zip(room)) {
+                progress.pages.insert(self.block, Some(page));
+            }
         }
     }
+}
+
+/// A `pause` that also fails once this thread has spent so much time on the task that it is about to start.
+fn giving_up_after(limit: Duration, pause: Pause) -> Pause {
+    let (began, end) = (Instant::now(), own_thread_time() + limit);
+    // The thread's own clock takes a system call.
+    Arc::new(move || match began.elapsed() > limit && own_thread_time() > end {
+        true => Err(Failure::Transient("the chunk is too slow to share a scan".to_owned())),
+        false => pause(),
+    })
 }
 
 impl Rider {
