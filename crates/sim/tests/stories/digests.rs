@@ -34,3 +34,14 @@ fn a_nondeterministic_job_waits_for_a_starved_nodes_parcels_rather_than_fail() {
     let job = |seed| Scenario { shows_slowdown: true, eviction_percent: 0, ..nondeterministic(seed, faults.to_vec()) };
     assert!(run_story(|calm| job(calm.seed)).iter().all(|outcome| moves(outcome) == 1));
 }
+
+#[test]
+fn a_nondeterministic_job_ends_if_the_starved_node_that_it_waited_for_has_nothing() {
+    let faults = [Victim::ReduceTasks(1..2), Victim::Seats(7..8)].map(|victim| for_good(30, victim, Harm::Slow));
+    for seed in 0..REPETITIONS {
+        let outcome = Scenario { shows_slowdown: true, ..nondeterministic(seed, faults.to_vec()) }.run();
+        assert_eq!(outcome.violation, None);
+        let ending = outcome.job_state.unwrap().ending;
+        assert!(matches!(&ending, Some(Ending::Failed(why)) if why.contains("not deterministic")), "{ending:?}");
+    }
+}
