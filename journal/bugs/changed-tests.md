@@ -182,3 +182,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Awaiting a second reader.
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Awaiting a second reader.
 - `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Awaiting a second reader.
+- The test of refusals in `crates/protocol/src/scheduling/waitlist.rs` probes at 10%, 13% and 15%, where it probed at 10%, 20% and 30%, since [the thresholds moved](../321-refusing-before-the-collapse.md) from 15% and 25% to 12% and 14%. Second reader, by reading and running it: as strict, and called for. Refreshes are now held to 15%, so the old thresholds could no longer be passed for long. Each is still bracketed, more closely, and the users who are spared are the same.
+- `one_link_that_is_down_does_not_hold_up_a_refresh_for_ten_seconds`, `a_programs_rebuild_does_not_wait_long_for_a_starved_node` and `a_node_that_runs_for_a_twentieth_of_each_second_is_found_starved_in_the_time_left_for_a_fault` lose their marks. Second reader, by reading: stricter, with the same limits and workloads.

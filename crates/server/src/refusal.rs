@@ -50,8 +50,8 @@ impl From<SubmitError> for Refused {
             }
             SubmitError::Overloaded => {
                 let message = format!(
-                    "the cluster has as many jobs as it can keep up with; try again in {OVERLOAD_RETRY_S} s, or \
-                     cancel some of yours"
+                    "the cluster has as many running and queued jobs as it can keep up with; try again in \
+                     {OVERLOAD_RETRY_S} s, or cancel some of yours"
                 );
                 Refused { retry_after_s: OVERLOAD_RETRY_S, ..Refused::new(StatusCode::TOO_MANY_REQUESTS, message) }
             }

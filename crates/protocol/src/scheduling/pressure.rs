@@ -7,8 +7,8 @@ use std::time::Duration;
 /// The time constant of the moving averages.
 const RECENT: Duration = Duration::from_secs(10);
 
-/// A node is crowded once it has had this many jobs,
-const CROWD: usize = 32;
+/// A node is crowded once it has had this many batch jobs,
+pub(super) const CROWD: usize = 32;
 /// for this long.
 const CROWD_STANDS_AFTER: Duration = Duration::from_secs(5);
 
@@ -24,12 +24,12 @@ pub(super) struct Pressure {
 }
 
 impl Pressure {
-    /// A node with this many `jobs` has spent `time` on one work item.
-    pub(super) fn charge(&mut self, time: Duration, jobs: usize, is_opening: bool, is_queued_refresh: bool) {
+    /// The node has spent `time` on one work item.
+    pub(super) fn charge(&mut self, time: Duration, is_crowded: bool, is_opening: bool, is_queued_refresh: bool) {
         let weight = time.div_duration_f64(RECENT).min(1.0);
         self.queued_refresh_share += (f64::from(is_queued_refresh) - self.queued_refresh_share) * weight;
         self.opening_share += (f64::from(is_opening) - self.opening_share) * weight;
-        self.crowded_for = if jobs >= CROWD { self.crowded_for + time } else { Duration::ZERO };
+        self.crowded_for = if is_crowded { self.crowded_for + time } else { Duration::ZERO };
     }
 
     /// Whether new jobs have kept arriving faster than the node can finish them.

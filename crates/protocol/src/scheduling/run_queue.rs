@@ -11,7 +11,7 @@ use firstlight_model::JobId;
 
 use super::classes::{Class, Floors, RefreshDebt};
 use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
-use super::pressure::Pressure;
+use super::pressure::{CROWD, Pressure};
 use super::tasks::Priority;
 
 /// The oldest opening has half of the openings' time once it is this old. By cost alone, the costliest would wait for a
@@ -27,8 +27,10 @@ const USER_BURST: Duration = Duration::from_secs(1);
 /// Only a job that costs less than this may run beside a work item that cannot be interrupted.
 const RELIEF_COST_MAX: Duration = Duration::from_millis(250);
 
-/// A swamped node still takes a submit from a user who has fewer jobs there than this.
+/// A swamped node still takes a submit from a user who has fewer jobs there than this,
 const JOBS_ALWAYS_ALLOWED: usize = 2;
+/// not counting those younger than this. So a dashboard may send its panels together, and quick queries may keep coming.
+const JOB_COUNTS_AFTER: Duration = Duration::from_secs(1);
 
 /// One thing for a thread to run. `E` is a step of a task.
 #[derive(Debug)]
@@ -215,7 +217,8 @@ impl<E> RunQueue<E> {
             *owed_s += time.as_secs_f64() * (0.5 - f64::from(*oldest == Some(job)));
             *owed_s = owed_s.clamp(-OLD_OPENING_BALANCE_MAX_S, OLD_OPENING_BALANCE_MAX_S);
         }
-        self.pressure.charge(time, self.jobs.len(), class == Class::Opening, is_queued && class.is_for_answers());
+        let is_crowded = self.batch_jobs().nth(CROWD - 1).is_some();
+        self.pressure.charge(time, is_crowded, class == Class::Opening, is_queued && class.is_for_answers());
     }
 
     /// One of a job's work items has ended.
@@ -236,7 +239,8 @@ impl<E> RunQueue<E> {
     /// Whether new jobs keep arriving faster than the node can finish them, and `user` has some here already.
     pub fn is_swamped_by(&self, user: &str) -> bool {
         let Some(&user) = self.users.get(user).filter(|_| self.pressure.is_swamped()) else { return false };
-        let own = self.jobs.values().filter(|entry| entry.user == user && entry.demand.class != Class::Continuous);
+        let own =
+            self.batch_jobs().filter(|entry| entry.user == user && self.now - entry.arrived_at >= JOB_COUNTS_AFTER);
         own.count() >= JOBS_ALWAYS_ALLOWED
     }
 
@@ -248,6 +252,10 @@ impl<E> RunQueue<E> {
     /// Whether `user`'s openings have lately taken more than half of the node.
     pub fn is_over_share(&self, user: &str) -> bool {
         self.users.get(user).is_some_and(|&user| self.is_overdrawn(user))
+    }
+
+    fn batch_jobs(&self) -> impl Iterator<Item = &JobEntry<E>> {
+        self.jobs.values().filter(|entry| entry.demand.class != Class::Continuous)
     }
 
     fn is_overdrawn(&self, user: usize) -> bool {

@@ -134,6 +134,25 @@ fn only_a_standing_crowd_of_openings_swamps_a_node_and_never_for_a_user_with_one
 }
 
 #[test]
+fn continuous_jobs_are_no_crowd() {
+    let idle = ("ops", Demand::of_tasks(Continuous));
+    let mut queue = busy_with(&[[("ann", mapping(Opening)); 3].as_slice(), &[idle; 100]].concat());
+    shares::<1>(&mut queue, 20_000);
+    assert!(!queue.is_swamped_by("ann"));
+}
+
+#[test]
+fn a_swamped_node_takes_all_the_panels_of_a_dashboard() {
+    let mut queue = busy_with(&[("bob", mapping(Opening)); 80]);
+    shares::<1>(&mut queue, 8000);
+    (80..90).for_each(|job| queue.register(JobId(job), "ann"));
+    shares::<1>(&mut queue, 500);
+    assert_eq!(["ann", "bob"].map(|user| queue.is_swamped_by(user)), [false, true]);
+    shares::<1>(&mut queue, 500);
+    assert!(queue.is_swamped_by("ann"));
+}
+
+#[test]
 fn the_refresh_that_clients_have_waited_for_longest_goes_first() {
     let since = |seconds| ("ann", Demand { waiting_since: Duration::from_secs(seconds), ..refreshing() });
     assert_eq!(shares(&mut busy_with(&[since(5), since(2), since(4)]), 1000), [0, 100, 0]);
