@@ -18,5 +18,6 @@ is asked about it first. The answer's `seq` is raised past the old job's, since 
 
 **A plan does not keep its session.** `FROM t` may have meant a temporary table, and would now mean another of that name. So the new plan must have the same text, views included, and the same
 versions of all but added tables and streams. Otherwise the job ends with `resubmit`, as before. So does one with a receipt, which describes one plan.
+A plan's `freshness` was first taken to mark the added tables, but [saved ones have it too](bugs/jobs-restart-reads-another-table.md). Their paths and columns are compared instead.
 
 Not done: `firstlight log` of the old id gives the old job's log. A successor that stops within its `until_error` at less coverage than the client has seen cannot be shown, so that client is told to resubmit.

@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
-| Wrong answers | 198 | 0 |
+| Wrong answers | 199 | 0 |
 | Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
 | Other broken promises | 115 | 22 |
-| **All** | 422 | 23 |
+| **All** | 423 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -126,6 +126,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
 | [Intervals from a sample were narrow and wrong where a few rare rows or one key decide the answer](estimates-unread-rows.md) | fixed | samples 2, samples 5, samples 7 |
 | [With `--sample-by`, counts of the rows read so far were shown as estimates](estimates-unscaled-keys.md) | fixed | samples 8 |
+| [A job that starts again after an upgrade can read another table of the same name](jobs-restart-reads-another-table.md) | fixed | new |
 | [Keys that are not UTF-8 are merged into one](programs-bytes-merged.md) | fixed | tables 21 |
 | [A Python counter is lost after a `print` with no newline](programs-counter-after-print.md) | fixed | tables 27 |
 | [A Python counter is lost if its amount is a float, or its name has a line break](programs-counter-name-or-amount.md) | fixed | new |

@@ -12,7 +12,8 @@ from support import data, endless, scans, streams
 from support.binary import Firstlight, another_build
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
-from support.events import parse_event
+from support.events import final, parse_event
+from support.files import parquet
 from support.machines import Nodes
 from support.oracle import Oracle
 from support.pause_points import held_in_scan
@@ -164,6 +165,39 @@ def test_jobs_that_nobody_watches_start_again_too_and_only_once(firstlight, new_
         *_, ending = new.api.watch(with_receipt)
         assert "begun by build" in ending["message"]
         assert (ending["code"], ending["resubmit"]) == ("build_changed", True)
+
+
+def test_a_job_starts_again_only_on_the_tables_that_it_meant(firstlight, new_build, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=1, **SMALL) as cluster:
+        folders = {name: tmp_path / name for name in ("longer", "wider")}
+        for folder in folders.values():
+            folder.mkdir()
+            (folder / "0.parquet").write_bytes(parquet({"id": [1]}))
+        cluster.add_tables(folders)
+        streams.create(cluster, "scans", "10m")
+        scans.deliver(cluster.api, [streams.scan(1, time.time())], "first")
+        streams.wait_for_records(cluster, "scans", 1)
+        for name in ("kept", "replaced"):
+            final(cluster.api.run(f"CREATE TABLE {name} AS FROM longer"))
+        start_missing(cluster, new_build, 2)
+        old, new = cluster.nodes
+        with held_in_scan(0) as comment:
+            sql = f"SELECT sum(id % 7)::INT AS ids {comment} FROM "
+            jobs = {name: old.api.submit(sql + name) for name in [*folders, "scans", "kept", "replaced"]}
+            (folders["longer"] / "1.parquet").write_bytes(parquet({"id": [2, 7]}))
+            (folders["wider"] / "1.parquet").write_bytes(parquet({"id": [2, 7], "kg": [1, 1]}))
+            scans.deliver(new.api, [streams.scan(2, time.time())], "second")
+            streams.wait_for_records(cluster, "scans", 2)
+            final(new.api.run("CREATE OR REPLACE TABLE replaced AS FROM longer"))
+            kill(old.pid)
+        endings = {name: list(new.api.watch(job))[-1] for name, job in jobs.items()}
+        assert {name: ending.get("code") or ending["rows"][0]["ids"] for name, ending in endings.items()} == {
+            "longer": 3,
+            "scans": 3,
+            "kept": 1,
+            "wider": "build_changed",
+            "replaced": "build_changed",
+        }
 
 
 def test_a_node_does_not_start_beside_one_of_another_stored_format(tmp_path):

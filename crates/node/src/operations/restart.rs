@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use firstlight_model::api::{Answer, Event, StopReason, Submission};
 use firstlight_model::saved::Session;
-use firstlight_model::{Failure, JobId, Plan, Work, mix};
+use firstlight_model::{Failure, JobId, PinnedTable, Plan, Work, mix};
 use firstlight_protocol::JobState;
 use firstlight_sql::Planned;
 
@@ -83,19 +83,26 @@ impl Submitter {
     /// A name may have meant a temporary relation of a session that is gone. So views and saved tables must be just as they
     /// were, and only added tables and streams may have moved on.
     async fn means_the_same(&self, former: &Plan, plan: &Plan) -> Result<bool, Failure> {
-        let stream_of =
-            async |version| Ok::<_, Failure>(self.runner.catalog.table_snapshot(version).await?.map(|it| it.stream()));
         for before in former.tables().filter(|_| matches!(former.work, Work::Sql(_))) {
             let Some(now) = plan.tables().find(|now| now.name == before.name) else { return Ok(false) };
-            let is_added = |plan: &Plan| plan.freshness.contains_key(&before.name);
-            if now.version != before.version && !(is_added(former) && is_added(plan)) {
-                let stream = stream_of(before.version).await?;
-                if stream.is_none() || stream != stream_of(now.version).await? {
-                    return Ok(false);
-                }
+            if now.version != before.version && !Box::pin(self.are_of_one_table(before, now)).await? {
+                return Ok(false);
             }
         }
         Ok(plan.work == former.work)
+    }
+
+    /// Whether two versions have one source, and the same columns, since clients have been told the answer's. Each saved or
+    /// temporary table has a path of its own.
+    async fn are_of_one_table(&self, before: &PinnedTable, now: &PinnedTable) -> Result<bool, Failure> {
+        let catalog = &self.runner.catalog;
+        let identify = async |pin: PinnedTable| {
+            let stream = catalog.table_snapshot(pin.version).await?.map(|snapshot| snapshot.stream());
+            let table = catalog.table(&PinnedTable { sample: Vec::new(), ..pin }).await?;
+            let path = stream.is_none().then(|| table.definition().path.clone());
+            Ok::<_, Failure>((stream, path, table.schema().fields().clone()))
+        };
+        Ok(identify(before.clone()).await? == identify(now.clone()).await?)
     }
 }
 
