@@ -170,10 +170,10 @@ def test_jobs_that_nobody_watches_start_again_too_and_only_once(firstlight, new_
 def test_a_job_starts_again_only_on_the_tables_that_it_meant(firstlight, new_build, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, **SMALL) as cluster:
         folders = {name: tmp_path / name for name in ("longer", "wider")}
-        for folder in folders.values():
+        for name, folder in folders.items():
             folder.mkdir()
             (folder / "0.parquet").write_bytes(parquet({"id": [1]}))
-        cluster.add_tables(folders)
+            cluster.add_table(name, folder)
         streams.create(cluster, "scans", "10m")
         scans.deliver(cluster.api, [streams.scan(1, time.time())], "first")
         streams.wait_for_records(cluster, "scans", 1)
