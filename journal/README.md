@@ -45,6 +45,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 311 [Windows waited at their own node's gate](311-why-windows-were-late.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
 - 233 [The rush again, on a quiet machine](233-the-rush-again.md)
+- 340 [Shared scans, with no common order](340-shared-scans.md)
+- 341 [Sixteen-bit codes, and what a job and a chunk cost](341-codes-and-tiles.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
@@ -73,6 +75,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 230 [What early answers add to a scan, and the scan's kernels](230-what-early-answers-add.md)
 - 231 [Large state: ranks in place of sorting](231-ranks-in-place-of-sorting.md)
 - 232 [The allocator's cache misses and page faults](232-the-allocators-misses.md)
+- 330 [A top k's sampled rows travel as rows](330-sparse-pages.md)
+- 331 [A refresh from the keys that changed](331-refreshing-from-changes.md)
+- 332 [Large state's CPU: what a lasting table would gain](332-large-state-a-third-time.md)
 
 ## Estimates, and the wait for one
 
@@ -109,6 +114,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 242 [The blocks that an id is in](242-lists-of-blocks.md)
 - 243 [Joined aggregates](243-joined-aggregates.md)
 - 244 [The neediest blocks first](244-the-neediest-blocks-first.md)
+- 350 [A census of the keys, for a table with no sample](350-a-census-of-the-keys.md)
+- 351 [More kinds of interval, and more that narrow](351-more-kinds-of-interval.md)
+- 352 [Rows until usable: still unmeasured](352-rows-until-usable.md)
 
 ## Streams and windows
 

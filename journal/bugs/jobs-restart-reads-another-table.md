@@ -6,8 +6,8 @@
 - **Found by:** a reviewer, before any release
 - **Tests:** `tests/faults/test_rolling_upgrade.py::test_a_job_starts_again_only_on_the_tables_that_it_meant`
 
-**How it showed.** By reading: a query of a temporary table `t` would start again on a lasting `t`, and give that one's answer. So would one of a saved table
-that had been replaced. And a table that had gained a column could give an answer other columns than its `started` had named.
+**How it showed.** A query of a saved table gave the answer of the table that had since replaced it. By reading, one of a temporary `t` would
+start again on a lasting `t`. And a table that had gained a column could give an answer other columns than its `started` had named.
 
 **Cause.** Any table with an entry in the plan's `freshness` was allowed a new version, and saved and temporary tables have one too.
 
