@@ -75,6 +75,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 230 [What early answers add to a scan, and the scan's kernels](230-what-early-answers-add.md)
 - 231 [Large state: ranks in place of sorting](231-ranks-in-place-of-sorting.md)
 - 232 [The allocator's cache misses and page faults](232-the-allocators-misses.md)
+- 330 [A top k's sampled rows travel as rows](330-sparse-pages.md)
+- 331 [A refresh from the keys that changed](331-refreshing-from-changes.md)
+- 332 [Large state's CPU: what a lasting table would gain](332-large-state-a-third-time.md)
 
 ## Estimates, and the wait for one
 
@@ -111,6 +114,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 242 [The blocks that an id is in](242-lists-of-blocks.md)
 - 243 [Joined aggregates](243-joined-aggregates.md)
 - 244 [The neediest blocks first](244-the-neediest-blocks-first.md)
+- 350 [A census of the keys, for a table with no sample](350-a-census-of-the-keys.md)
+- 351 [More kinds of interval, and more that narrow](351-more-kinds-of-interval.md)
+- 352 [Rows until usable: still unmeasured](352-rows-until-usable.md)
 
 ## Streams and windows
 
