@@ -6,8 +6,8 @@
 | Wrong answers | 199 | 0 |
 | Crashes and hangs | 51 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 116 | 21 |
-| **All** | 425 | 22 |
+| Other broken promises | 117 | 21 |
+| **All** | 426 | 22 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -387,6 +387,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [A node that has drained can be given map tasks in the second before it exits](jobs-drained-node-is-given-work.md) | fixed | new |
 | [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | fixed | views, by reading |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |

@@ -110,7 +110,10 @@ def test_a_query_may_use_most_of_what_is_free(cluster):
 @pytest.mark.parametrize("first_seed", [0, 6])
 def test_random_greedy_queries_harm_only_themselves(cluster, first_seed):
     endings = []
-    for seed in range(first_seed, first_seed + 6):
+    for seed in range(first_seed, first_seed + 24):
+        # Six queries always run. More follow only while none has been too much for the cluster.
+        if len(endings) >= 6 and {"cancelled", "out of memory"} & set(endings):
+            break
         sql, options = Grammar(seed).query()
         outcome = try_query(cluster, sql, allowed_cpu_s=2, **options)
         assert not outcome.harms, f"seed {seed}, {outcome}"

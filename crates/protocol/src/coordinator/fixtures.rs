@@ -14,7 +14,7 @@ pub(super) fn at(millis: u64) -> Time {
     Time::from_millis(millis)
 }
 
-pub(super) fn node(seat: u32) -> NodeId {
+pub(crate) fn node(seat: u32) -> NodeId {
     NodeId { seat, incarnation: 1 }
 }
 

@@ -189,8 +189,10 @@ impl Peers {
         }
     }
 
+    /// A node that has withdrawn its lease is still leaving, though it answers pings until it exits.
     pub(crate) fn on_leaving(&mut self, leaving: &[NodeId]) {
-        self.leaving = leaving.iter().copied().collect();
+        self.leaving.retain(|node| self.peers.get(node).is_some_and(|peer| !peer.is_member));
+        self.leaving.extend(leaving);
     }
 
     pub(crate) fn is_leaving(&self, node: NodeId) -> bool {
@@ -421,5 +423,25 @@ impl Peer {
 
     fn is_excluded(&self, now: Time) -> bool {
         self.exclusion.is_some_and(|(until, _)| until > now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::fixtures::node;
+
+    #[test]
+    fn a_drained_node_is_not_trusted_between_withdrawing_its_lease_and_exiting() {
+        let mut peers =
+            Peers::new(Time::ZERO, node(0), &[node(0), node(1)], Default::default(), std::iter::empty(), &[]);
+        peers.on_leaving(&[node(1)]);
+        peers.on_members(&[node(0)]);
+        peers.on_leaving(&[]);
+        assert_eq!(peers.trusted(Time::ZERO), [node(0)]);
+
+        peers.on_members(&[node(0), node(1)]);
+        peers.on_leaving(&[]);
+        assert_eq!(peers.trusted(Time::ZERO), [node(0), node(1)], "a member with no notice is not leaving");
     }
 }
