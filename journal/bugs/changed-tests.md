@@ -178,7 +178,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_following.py::test_a_lost_file_fails_by_name_only_the_queries_that_need_it`: its subquery looks for a value that only the lost file holds. It had looked for one in another file, which [now skips the lost one](../261-skipping-through-subqueries.md) and answers rightly. Second reader, by reading: as strict. The old query looked for 1, which the lost file's bounds rule out, so its answer needed no lost row. The new one looks for 10, which only that file holds, and demands the same error. Nothing here checks the old query's answer.
 - `tests/sql/test_ordered_aggregates.py::test_a_list_of_over_a_gibibyte_is_refused` was a case that demanded the message of the lists' limit, but its rows can meet the node's memory limit first, as they did in one run. It now accepts either refusal, and a unit test in `aggregate/collections.rs` demands that message for the same list. Second reader, by reading: as strict, taken together. An answer or a crash still fails, and the unit test demands the message for the same 2,880,000 values of 400 bytes. Only that this message reaches a client is no longer certain to be checked.
 - `tests/sql/test_builtins.py::test_a_rarer_value_is_duckdbs` was an expected failure, and is now three ordinary tests with more cases. Two demand DuckDB's values. For `date_diff(day, a, b)` beside a column of text, the third demands a refusal with advice, where it demanded DuckDB's value. Second reader, by reading: right, since a refusal replaces a wrong value, and the uses that have one meaning are still checked.
-- `tests/faults/test_slow_planning.py`, `tests/sql/test_row_order.py::test_the_first_rows_of_a_sorted_outer_join_need_little_memory` and two cases of `tests/sql/test_window_memory.py` lose their marks, with the same limits and workloads. A new expected failure keeps [what is left of the last](sql-window-over-groups-or-a-second-table-is-held-whole.md). Awaiting a second reader.
+- `tests/faults/test_slow_planning.py`, `tests/sql/test_row_order.py::test_the_first_rows_of_a_sorted_outer_join_need_little_memory` and two cases of `tests/sql/test_window_memory.py` lose their marks, with the same limits and workloads. A new expected failure keeps [what is left of the last](sql-window-over-groups-or-a-second-table-is-held-whole.md). Second reader, by reading: stricter. Only the marks went, and the queries, rows, memory and assertions are the same.
 - `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Awaiting a second reader.
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Awaiting a second reader.
 - `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Awaiting a second reader.
