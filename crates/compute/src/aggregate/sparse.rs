@@ -25,9 +25,11 @@ use firstlight_storage::tables::packed_bits;
 use super::arrays::{close_empty_rows, list_field, list_of};
 use super::encoding::cast;
 use super::error::failure;
+use super::measures::unobserved;
 use super::moments::{READ_WHOLE, RETIRED, is_level_totals, level_number, replicate_of};
-use super::observation_merge::{append_groups, rank_cells};
-use super::state::{GroupedRows, State};
+use super::observation_merge::{Detail, append_groups, rank_cells};
+use super::scatter::sum_by_group;
+use super::state::{Addends, GroupedRows, State};
 use super::{Aggregation, Observe, radix};
 use crate::error::Result;
 use crate::page::Page;
@@ -64,7 +66,7 @@ impl Aggregation {
     pub fn aggregated(&self, page: Page) -> Result<Page> {
         match is_sparse(&page) {
             true if page.rows() == 0 => self.combine(&[]),
-            true => self.merge_sparse(&[&page], false),
+            true => self.merge_sparse(&[&page], false, Detail::All),
             false => Ok(page),
         }
     }
@@ -84,7 +86,10 @@ impl Aggregation {
             _ => return Ok(None),
         };
         let is_scalar = |state: &State| matches!(state, State::Count(_) | State::Sum(_) | State::Extreme { .. });
-        let is_fixed = |data_type: &DataType| data_type.is_primitive() || *data_type == DataType::Boolean;
+        let is_fixed = |data_type: &DataType| {
+            data_type.is_numeric()
+                || matches!(data_type, DataType::Boolean | DataType::Date32 | DataType::Timestamp(..))
+        };
         let can_list = self.layout.states.iter().all(is_scalar) && self.layout.argument_types.iter().all(is_fixed);
         if !(self.observable && can_list && self.is_worth_listing(rows, rows.groups)?) {
             return Ok(None);
@@ -95,7 +100,7 @@ impl Aggregation {
     }
 
     /// Merges sparse pages. If the result `may_stay_sparse`, it has whichever form is smaller.
-    pub(super) fn merge_sparse(&self, pages: &[&Page], may_stay_sparse: bool) -> Result<Page> {
+    pub(super) fn merge_sparse(&self, pages: &[&Page], may_stay_sparse: bool, detail: Detail) -> Result<Page> {
         let (alignment, mut columns) = self.align(pages)?;
         let (mut group_of_row, mut units) = (Vec::new(), Vec::new());
         let mut arguments = vec![Vec::new(); self.layout.argument_types.len()];
@@ -105,7 +110,8 @@ impl Aggregation {
             let (offsets, fields) = (list.as_list::<i32>().value_offsets(), list.as_list::<i32>().values().as_struct());
             append_groups(&mut group_of_row, offsets, targets, 1);
             let own = offsets[0] as usize..offsets[targets.len()] as usize;
-            units.extend_from_slice(&fields.column(0).as_primitive::<UInt32Type>().values()[own.clone()]);
+            let own_units = &fields.column(0).as_primitive::<UInt32Type>().values()[own.clone()];
+            simd::extend_mapped(&mut units, own_units, move |unit| detail.renumber(unit));
             let mut fields = fields.columns()[1..].iter().map(|field| field.slice(own.start, own.len()));
             arguments.iter_mut().zip(&mut fields).for_each(|(batches, field)| batches.push(field));
             filters.iter_mut().zip(fields).for_each(|(batches, field)| batches.push(field.as_boolean().clone()));
@@ -119,7 +125,7 @@ impl Aggregation {
         for state in &self.layout.states {
             columns.push(state.accumulate(&rows)?);
         }
-        columns.push(self.observe_units(&rows, &units)?);
+        columns.push(if detail == Detail::Nothing { unobserved(groups) } else { self.observe_units(&rows, &units)? });
         self.page(columns)
     }
 
@@ -164,7 +170,7 @@ impl Aggregation {
     fn observe_units(&self, rows: &GroupedRows, units: &[BlockId]) -> Result<ArrayRef> {
         let (cell_of_row, one_of_each_cell) = rank_cells(rows.group_of_row(), units, rows.groups);
         let (cells, states) = (rows.regrouped(cell_of_row, one_of_each_cell.len()), self.layout.measured_states());
-        let totals = states.iter().map(|state| Ok(state.totals(&state.accumulate(&cells)?))).collect::<Result<_>>()?;
+        let totals = states.iter().map(|state| totals_of(state, &cells)).collect::<Result<_>>()?;
         // A level's own number stands for its totals and its moments. Any other unit has only totals.
         let has_moments = |unit: BlockId| is_level_totals(unit, Level::MAX);
         let parts = match one_of_each_cell.iter().any(|&row| has_moments(units[row as usize])) {
@@ -195,6 +201,18 @@ impl Aggregation {
         close_empty_rows(&mut ends);
         list_of(&ends, Arc::new(Float64Array::from(numbers)))
     }
+}
+
+/// Each cell's total of one measure. Observations are added up as doubles anyway, so a sum need not be exact here.
+fn totals_of(state: &State, cells: &GroupedRows) -> Result<Vec<f64>> {
+    if !matches!(state, State::Sum(_)) {
+        return Ok(state.totals(&state.accumulate(cells)?));
+    }
+    // A sparse page has no dictionaries.
+    let Addends { routes, values, .. } = state.addends(cells);
+    let mut totals = sum_by_group(&routes, &values, cells.groups + 1, |value| value, |a, b| a + b);
+    totals.pop();
+    Ok(totals)
 }
 
 /// How many pairs of a group and a level `rows` have.

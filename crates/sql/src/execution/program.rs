@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
+use firstlight_compute::aggregate::Detail;
 use firstlight_compute::{
     Changes, Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill,
 };
@@ -92,18 +93,28 @@ impl Program for SampledProgram {
         self.mapper.grouping.aggregation.combine(pages)
     }
 
+    fn combine_at(&self, pages: &[Page], coverage: &Coverage) -> firstlight_compute::Result<Page> {
+        let detail = match &self.answers.estimator {
+            _ if coverage.complete => Detail::Nothing,
+            Some(estimator) => Detail::AboveLevels(estimator.whole_levels(coverage)),
+            None => Detail::AboveLevels(0),
+        };
+        self.mapper.grouping.aggregation.combine_keeping(pages, detail)
+    }
+
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
         let state = self.aggregated(state);
         match self.whole_keys.as_ref().filter(|_| !coverage.complete) {
-            Some(whole_keys) => whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage),
+            Some(whole_keys) => Ok(whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage)?.bytes),
             None => self.answers.reduce(&self.mapper.grouping, state, coverage),
         }
     }
 
     fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<EarlyResult> {
+        let state = self.aggregated(state);
         match &self.whole_keys {
-            Some(_) => Ok(EarlyResult::alone(self.reduce(state, coverage)?, coverage)),
-            None => self.answers.reduce_early(&self.mapper.grouping, self.aggregated(state), coverage),
+            Some(whole_keys) => whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage),
+            None => self.answers.reduce_early(&self.mapper.grouping, state, coverage),
         }
     }
 
@@ -114,7 +125,10 @@ impl Program for SampledProgram {
         coverage: &Coverage,
     ) -> firstlight_compute::Result<Option<EarlyResult>> {
         let changes = Changes { before: self.aggregated(changes.before), after: self.aggregated(changes.after) };
-        self.answers.reduce_changes(&self.mapper.grouping, earlier, changes, coverage)
+        match &self.whole_keys {
+            Some(whole_keys) => whole_keys.reduce_changes(&self.mapper.grouping, earlier, changes, coverage),
+            None => self.answers.reduce_changes(&self.mapper.grouping, earlier, changes, coverage),
+        }
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
