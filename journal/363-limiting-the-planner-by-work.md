@@ -14,3 +14,6 @@ packed columns, since that would make the count depend on the cache.
 
 The clock still limits the forecast of the state's size, the choice of a plan within keys, and a continuous query's trial load. Those decide the number of
 reducers and the estimates, and no exact answer. It also refuses a query that takes 10 s to plan.
+
+**What the first count missed.** DataFusion's operators reserve little. A moving median over 30,000 rows, in a subquery of 200,000, was sampled until
+the query was refused after 10 s, and a full join of 10 billion pairs took 5.6 s. So their rows count too, and so does an accumulator's size for each value that it gives.

@@ -93,3 +93,10 @@ def test_a_window_rounds_floats_alike_whether_it_is_held_or_streamed(cluster, or
         WINDOW w AS (PARTITION BY id % 2 {order}))"""
     held, streamed = (final(cluster.api.run(sql, small_rows=rows, blocking=True))["rows"] for rows in (139_000, 1000))
     assert held == streamed
+
+
+@pytest.mark.usefixtures("oracle")
+def test_a_costly_window_in_a_subquery_is_left_to_the_job(cluster):
+    medians = "SELECT median(shop) OVER (ORDER BY id ROWS 200000 PRECEDING) AS m FROM sales"
+    plan = cluster.run("explain", f"SELECT id FROM sales WHERE id > (SELECT min(m) FROM ({medians})) LIMIT 3")
+    assert "12 of its 12 blocks" in plan

@@ -32,7 +32,7 @@ use super::embedded::embed_expressions;
 use super::join_index::JoinIndex;
 use super::sizes::{decoded_bytes, widest};
 use super::sliding::without_subtraction;
-use super::{Expression, RowBatch, Sink, exact_window, metered_window};
+use super::{Expression, RowBatch, Sink, exact_window, metered_window, work};
 use crate::error::Result;
 use crate::semantics::{CONFIG, window_counterpart};
 
@@ -83,6 +83,7 @@ pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<RowBatch>, sink: Sink<'
     loop {
         budget::reserve(step_bytes)?;
         let Some(batch) = runtime.block_on(output.next()).transpose()? else { break };
+        work::spend(|| batch.num_rows())?;
         is_empty = false;
         pass_on(batch)?;
     }

@@ -25,7 +25,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Literal;
 
 use super::sizes;
-use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, widest};
+use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, spend, widest};
 
 /// A check costs about as much as adding a row to a sum, so values of a fixed width share one.
 const SMALL_VALUES_FOR_A_CHECK: usize = 32;
@@ -174,6 +174,8 @@ impl Accumulator for MeteredAccumulator {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        // A median goes through its whole frame for each row.
+        spend(|| self.inner.size())?;
         self.meter.pass(self.inner.evaluate()?, std::mem::take(&mut self.new_rows))
     }
 
