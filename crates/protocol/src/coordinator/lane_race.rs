@@ -1,7 +1,7 @@
 //! Hedged requests for an opening on a large cluster: once half of a round's nodes have finished, the lanes of those that
 //! take much longer also go to other nodes that cache them. The first to finish wins.
 //!
-//! Unlike `speculation`, this does not ask why a node is slow. A race needs no store, and an analyst is waiting.
+//! Unlike `speculation`, this does not ask why a node is slow. A race seldom needs the store, and an analyst is waiting.
 //!
 //! Invariant: at most half of a round's nodes are raced, and no lane is raced more than twice.
 
@@ -71,7 +71,7 @@ impl LaneRaces {
         self.next_wave = Some(now + patience(usual, peers));
         let chosen = BTreeSet::from_iter(unfinished.iter().filter(|task| !task.is_speculated()).map(|task| task.id));
         if !chosen.is_empty() {
-            race(spec, writer, peers, trusted, &chosen, &late);
+            race(spec, writer, peers, trusted, &chosen, &late, self.waves == WAVES_MAX);
         }
     }
 }
@@ -81,6 +81,9 @@ fn patience(usual: Duration, peers: &Peers) -> Duration {
 }
 
 /// Gives the lanes of the `chosen` tasks to other nodes too, and if it can, to none that is `late` itself.
+///
+/// Among hundreds of lanes, a few have all their copies on late nodes. The last wave gives those to nodes that must fetch
+/// them, one lane to each.
 fn race(
     spec: &JobSpec,
     writer: &mut StateWriter,
@@ -88,6 +91,7 @@ fn race(
     trusted: &[NodeId],
     chosen: &BTreeSet<MapTaskId>,
     late: &BTreeSet<NodeId>,
+    is_last_wave: bool,
 ) {
     let (mut lanes, mut losers, mut next_attempt) = (Vec::new(), BTreeSet::new(), 0);
     for task in writer.edit().map_tasks.iter_mut().filter(|task| chosen.contains(&task.id)) {
@@ -102,6 +106,8 @@ fn race(
 
     let tasks = writer.state().map_tasks.iter().filter(|task| task.is_speculated());
     let raced = BTreeSet::from_iter(tasks.flat_map(|task| task.todo.spans().iter().map(|lane| (task.node, lane.map))));
+    // A node whose racers have won is no longer awaited, and yet is as late as it was.
+    let late = BTreeSet::from_iter(raced.iter().map(|&(node, _)| node).chain(late.iter().copied()));
     let reluctance = |node, map| match node {
         _ if raced.contains(&(node, map)) => Reluctance::Raced,
         _ if late.contains(&node) => Reluctance::Late,
@@ -110,9 +116,13 @@ fn race(
     };
     let members = peers.members();
     let (mut placer, mut by_node) = (LanePlacer::new(peers.me(), &members, trusted), BTreeMap::<_, Vec<Span>>::new());
+    let is_spare = |node: &NodeId| !late.contains(node) && !peers.is_busy(*node) && peers.is_enlisted(*node);
+    let mut spare = trusted.iter().copied().filter(is_spare);
     for level in spec.scan.levels().iter().rev() {
         let of_level = lanes.iter().copied().filter(|lane| level.maps.contains(&lane.map));
         for (node, lane) in placer.place(level, of_level, reluctance) {
+            let is_hopeless = is_last_wave && reluctance(node, lane.map) >= Reluctance::Late;
+            let node = if is_hopeless { spare.next().unwrap_or(node) } else { node };
             by_node.entry(node).or_default().push(lane);
         }
     }
