@@ -64,3 +64,13 @@ Of the full day's 22 slowest:
 The median ask spends 0.19 s before its job starts: 0.05 s to arrive, 0.04 s to read the catalog, 0.03 s to plan, and 0.07 s to store the plan. A narrow round then takes 0.13 s.
 
 Twice a cut came just as a race began, and lacked 1% of its level, which cost another round. We infer that a racer's offer was counted as covering the level while the cut could not take it. It delays, and is not wrong.
+
+## Found afterwards in the simulator
+
+Neither remedy has run on real machines.
+
+- **Three copies can all be late.** With 16 of 64 nodes slow, one lane had its three on them, and the wait was 3.4 s. The second wave now gives such a lane to a node that has finished, which must fetch it,
+  and the wait is under 1 s. That test does not charge for the fetch.
+- **Recomputes piled up on one node.** After a rack was lost among 1,000 nodes, its 20 reducers lacked different chunks. That made 31 recomputes, each dealt out from the same first node, and no refresh came for 37.5 s.
+  The flaw was old, and [asking stragglers for their parcels](320-cuts-that-can-be-answered-in-time.md) exposed it: without that the gap was 8.6 s. Our first guess, the rarer checkpoints, explained only part (20 s).
+  Each recompute now begins with the nodes that have the least to recompute.

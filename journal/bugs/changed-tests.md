@@ -192,8 +192,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_limits.py::test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table`: its million rows now pass, and a new case of three million is the expected failure. `tests/faults/test_long_merges.py` lost its mark of one. No limit changed. Awaiting a second reader.
 - `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Awaiting a second reader.
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. Awaiting a second reader.
-- `crates/sim/tests/stories/opening.rs::a_wide_opening_makes_no_refresh_of_levels_that_are_nearly_whole`: [the opening now ended](../300-no-slow-node-sets-the-wait.md) before a refresh came due, so it failed its own check of that. A chunk takes 120 ms in place of 60, with the same demands. Awaiting a second reader.
-- The tests of lanes in `crates/protocol/src/coordinator/placement.rs` moved to `lanes.rs`, where a third run of a lane must find it cached too. Awaiting a second reader.
+- `crates/sim/tests/stories/opening.rs::a_wide_opening_makes_no_refresh_of_levels_that_are_nearly_whole`: [the opening now ended](../300-no-slow-node-sets-the-wait.md) before a refresh came due, so it failed its own check of that. A chunk takes 120 ms in place of 60, with the same demands. A second reader found both assertions unchanged, and the longer chunk needed for the second.
+- The tests of lanes in `crates/protocol/src/coordinator/placement.rs` moved to `lanes.rs`, where a third run of a lane must find it cached too. A second reader found them as strict.
 - `tests/faults/test_limits.py::test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table`: its million rows now pass, and a new case of three million is the expected failure. `tests/faults/test_long_merges.py` lost its mark of one. No limit changed. A second reader found both stricter, since each case that was excused must now pass.
 - `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Second reader, by reading and running it: as strict. The pages must still be equal, and the mapper asks the same question before it takes one pass.
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. A second reader found it as strict: the job has less room, and must still evict, finish exactly and free all that it held. Only 6 to 8 MiB are known to serve, so any change to a page's size needs this measured again, as does the 8 MiB case of the test after it.

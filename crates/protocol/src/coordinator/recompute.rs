@@ -66,7 +66,7 @@ impl Recomputes {
         while stored_entries(&writer.state().map_tasks) < STORED_ENTRIES_MAX
             && let Some((chunks, targets)) = take_shared(&mut lacking)
         {
-            let candidates = self.candidates(trusted);
+            let candidates = least_loaded_first(self.candidates(trusted), &writer.state().map_tasks);
             self.divided_among = candidates.len();
             for (node, todo) in assign_evenly(&chunks, &candidates) {
                 writer.edit().add_map_task(node, todo, MapPurpose::Recompute(targets.clone()));
@@ -154,6 +154,16 @@ impl Recomputes {
             self.backoff_exponent += 1;
         }
     }
+}
+
+/// Reducers that lack different chunks need many small recomputes, which must not all begin with the same node.
+fn least_loaded_first(mut nodes: Vec<NodeId>, map_tasks: &[MapTask]) -> Vec<NodeId> {
+    let mut loads = BTreeMap::<NodeId, u64>::new();
+    for task in map_tasks.iter().filter(|task| task.is_recompute()) {
+        *loads.entry(task.node).or_default() += task.todo.len();
+    }
+    nodes.sort_by_cached_key(|node| loads.get(node));
+    nodes
 }
 
 /// How many spans, targets and other fields the recomputes among `map_tasks` are stored as.
