@@ -182,9 +182,9 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Second reader, by reading: reversed by decision, and as strict. It adds that nothing runs twice. Only the old build's name in the message is no longer checked, and no test now has a client resubmit after `build_changed`.
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Second reader, by reading: as strict.
 - `tests/api/test_views.py::test_a_user_who_keeps_replacing_a_table_holds_a_bounded_part_of_the_store` loses its mark, allows no refusal, and reads the last table. `tests/faults/test_upgrades.py` shares its checks between formats 4 and 5, and leaves out a source's `as_of`, which format 4 lacked. Second reader, by reading: stricter, and as strict.
-- `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Awaiting a second reader.
+- `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Second reader, by reading: as strict. The set of values so far must still match exactly, and the slope now needs an interval.
 - The test of refusals in `crates/protocol/src/scheduling/waitlist.rs` probes at 10%, 13% and 15%, where it probed at 10%, 20% and 30%, since [the thresholds moved](../321-refusing-before-the-collapse.md) from 15% and 25% to 12% and 14%. Second reader, by reading and running it: as strict, and called for. Refreshes are now held to 15%, so the old thresholds could no longer be passed for long. Each is still bracketed, more closely, and the users who are spared are the same.
 - `one_link_that_is_down_does_not_hold_up_a_refresh_for_ten_seconds`, `a_programs_rebuild_does_not_wait_long_for_a_starved_node` and `a_node_that_runs_for_a_twentieth_of_each_second_is_found_starved_in_the_time_left_for_a_fault` lose their marks. Second reader, by reading: stricter, with the same limits and workloads.
 - `tests/faults/test_limits.py::test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table`: its million rows now pass, and a new case of three million is the expected failure. `tests/faults/test_long_merges.py` lost its mark of one. No limit changed. Awaiting a second reader.
-- `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Awaiting a second reader.
+- `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Second reader, by reading: as strict. The same pages are compared, and the mapper takes two passes for a median.
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. Awaiting a second reader.
