@@ -192,4 +192,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. Awaiting a second reader.
 - `crates/sim/tests/stories/opening.rs::a_wide_opening_makes_no_refresh_of_levels_that_are_nearly_whole`: [the opening now ended](../300-no-slow-node-sets-the-wait.md) before a refresh came due, so it failed its own check of that. A chunk takes 120 ms in place of 60, with the same demands. Awaiting a second reader.
 - The tests of lanes in `crates/protocol/src/coordinator/placement.rs` moved to `lanes.rs`, where a third run of a lane must find it cached too. Awaiting a second reader.
-- `tests/faults/test_isolation.py::test_random_greedy_queries_harm_only_themselves`: none of seeds 6 to 11 was too much for the cluster any more, so it failed its own check of that. It runs the same six, and then further seeds until one is. The demands are the same. Awaiting a second reader.
+- `tests/faults/test_isolation.py::test_random_greedy_queries_harm_only_themselves`: none of seeds 6 to 11 was too much for the cluster any more, so it failed its own check of that. It runs the same six, and then further seeds until one is. The demands are the same. Second reader, by reading: as strict about harm, since no seed is dropped or repeated and each must do none. The check that some query reaches a limit now has up to 24 seeds, where it had six.
