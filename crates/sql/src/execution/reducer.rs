@@ -14,7 +14,7 @@ use firstlight_compute::{Page, Pages, budget};
 use firstlight_estimator::CutSample;
 
 use super::partial_result::{CandidateRows, PartialResult, Tally};
-use super::top_k::{TopK, TopKBuffer};
+use super::top_k::{ROWS_IN_AN_ESTIMATE, TopK, TopKBuffer};
 use super::undecided::{Judge, LargestGroups};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::membership::Membership;
@@ -27,6 +27,8 @@ use crate::operators::{Grouping, Pipeline, RowBatch};
 const NODE_PARTS_FOR_REGROUPED: u32 = 4;
 /// However many the partitions, each may take the share of one in this many, since a few large groups fall unevenly.
 const UNEVEN_PARTITIONS_MAX: u32 = 32;
+/// The rows that an early answer skips may take one of this many parts.
+const NODE_PARTS_FOR_SKIPPED: u32 = 16;
 
 /// The reduce task's part of a single-stage query.
 pub(crate) struct Reducer {
@@ -66,6 +68,9 @@ impl Reducer {
             })?;
             self.check_size(best.held_bytes)?;
             self.check_regrouped(&regrouped)?;
+            if !exact {
+                self.check_skipped(&best)?;
+            }
         }
         let plain = match &self.regrouping {
             Some(regrouping) => state_of(regrouping, &regrouped)?,
@@ -99,6 +104,7 @@ impl Reducer {
             let passed =
                 self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, &mut best)?;
             self.check_size(best.held_bytes)?;
+            self.check_skipped(&best)?;
             if let Some((membership, largest)) = &mut largest {
                 largest.offer(&page, |row| !passed[row] || membership.ranking.is_some())?;
             }
@@ -155,11 +161,27 @@ impl Reducer {
         if bytes > self.max_bytes { Err(too_many_rows()) } else { Ok(()) }
     }
 
+    /// One partition's share of one of so many `parts` of a node's memory.
+    fn share_of_node(&self, parts: u32) -> u64 {
+        let shares = parts * self.reducers.min(UNEVEN_PARTITIONS_MAX);
+        budget::node_limit_bytes().map_or(u64::MAX, |bytes| bytes / u64::from(shares))
+    }
+
+    /// Withholds an early answer whose large `OFFSET` could run the coordinator out of memory, which would fail the job. Only
+    /// the exact answer can spill the rows that it skips.
+    fn check_skipped(&self, best: &TopKBuffer<'_>) -> Result<()> {
+        let skips_most = self.top_k.length(false).min(best.offered) > 2 * ROWS_IN_AN_ESTIMATE;
+        if self.top_k.keeps_order() && skips_most && best.held_bytes as u64 > self.share_of_node(NODE_PARTS_FOR_SKIPPED)
+        {
+            return Err(Error::refusal("The OFFSET is too large for an early answer"));
+        }
+        Ok(())
+    }
+
     /// Fails if the coordinator could not hold as much of a second aggregate's state from every partition. Partial results
     /// arrive there outside any query's budget, so they must be stopped here.
     fn check_regrouped(&self, pages: &[Page]) -> Result<()> {
-        let parts = NODE_PARTS_FOR_REGROUPED * self.reducers.min(UNEVEN_PARTITIONS_MAX);
-        let of_node = budget::node_limit_bytes().map_or(u64::MAX, |bytes| bytes / u64::from(parts));
+        let of_node = self.share_of_node(NODE_PARTS_FOR_REGROUPED);
         if pages.iter().map(used_bytes).sum::<u64>() <= of_node.min(self.max_bytes as u64) {
             return Ok(());
         }
