@@ -193,5 +193,5 @@ def main(out: Path) -> int:
         plant(record := Record(out))
         is_found = len(Checker(record).judge().broken[promise]) > len(before[promise])
         missed += not is_found
-        print(f"{plant.__name__:<40}{'found' if is_found else 'MISSED':<8}{promise}", flush=True)
+        print(f"{plant.__name__:<44}{'found' if is_found else 'MISSED':<8}{promise}", flush=True)
     return 1 if missed else 0
