@@ -27,7 +27,7 @@ of a core, which is cut to 0.03 for 15 s. Each row is 15 s of one run, on eight 
 
 Both builds write about 104 times a second. Every record and window was right in all four runs, once the limit was lifted. The new build at 0.4 was an earlier one: it did not yet retry the write of a head or wait 2.5 s to hedge under overload.
 
-**The runs that went badly.** Three earlier runs had 200 nodes, and etcd got only about 0.55 cores in all, since the kernel shares time among sessions and the members had one between them.
+**The runs that went badly.** Three earlier runs had 200 nodes, and etcd got only about 0.55 cores in all, since the kernel shares time among process sessions (`setsid`) and the members had one between them.
 That is less than the stream needs. The new build then kept its members, and asked for about 250 requests a second, but **took no batch in the 45 s after the cut**, in either of its two runs. The old one, which had also collapsed in a fourth at 0.3 cores a member, restarted sequencers
 54,000 times, took eleven cores, and left etcd unable to serve its own metrics.
 

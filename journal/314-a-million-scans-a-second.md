@@ -1,6 +1,6 @@
 # A million scans a second on one machine: the rate holds, the memory is not flat
 
-Issue 45's benchmark is `bench/streams/soak.py`. **It has not passed.**
+The benchmark is `bench/streams/soak.py`. **It has not passed.**
 
 **The long run** (one run). Eight nodes of 2 GiB, one broker, eight partitions, a retention of 60 s, two window queries, and 80 analysts asking of the stream's table. The 32 cores were shared with builds.
 

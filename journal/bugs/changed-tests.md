@@ -180,26 +180,16 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_ordered_aggregates.py::test_a_list_of_over_a_gibibyte_is_refused` was a case that demanded the message of the lists' limit, but its rows can meet the node's memory limit first, as they did in one run. It now accepts either refusal, and a unit test in `aggregate/collections.rs` demands that message for the same list. Second reader, by reading: as strict, taken together. An answer or a crash still fails, and the unit test demands the message for the same 2,880,000 values of 400 bytes. Only that this message reaches a client is no longer certain to be checked.
 - `tests/sql/test_builtins.py::test_a_rarer_value_is_duckdbs` was an expected failure, and is now three ordinary tests with more cases. Two demand DuckDB's values. For `date_diff(day, a, b)` beside a column of text, the third demands a refusal with advice, where it demanded DuckDB's value. Second reader, by reading: right, since a refusal replaces a wrong value, and the uses that have one meaning are still checked.
 - `tests/faults/test_slow_planning.py`, `tests/sql/test_row_order.py::test_the_first_rows_of_a_sorted_outer_join_need_little_memory` and two cases of `tests/sql/test_window_memory.py` lose their marks, with the same limits and workloads. A new expected failure keeps [what is left of the last](sql-window-over-groups-or-a-second-table-is-held-whole.md). Second reader, by reading: stricter. Only the marks went, and the queries, rows, memory and assertions are the same.
-- `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Awaiting a second reader.
-- `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Awaiting a second reader.
-- `tests/faults/test_slow_planning.py`, `tests/sql/test_row_order.py::test_the_first_rows_of_a_sorted_outer_join_need_little_memory` and two cases of `tests/sql/test_window_memory.py` lose their marks, with the same limits and workloads. A new expected failure keeps [what is left of the last](sql-window-over-groups-or-a-second-table-is-held-whole.md). Awaiting a second reader.
 - `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Second reader, by reading: reversed by decision, and as strict. It adds that nothing runs twice. Only the old build's name in the message is no longer checked, and no test now has a client resubmit after `build_changed`.
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Second reader, by reading: as strict.
 - `tests/api/test_views.py::test_a_user_who_keeps_replacing_a_table_holds_a_bounded_part_of_the_store` loses its mark, allows no refusal, and reads the last table. `tests/faults/test_upgrades.py` shares its checks between formats 4 and 5, and leaves out a source's `as_of`, which format 4 lacked. Second reader, by reading: stricter, and as strict.
 - `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Second reader, by reading: as strict. The set of values so far must still match exactly, and the slope now needs an interval.
 - The test of refusals in `crates/protocol/src/scheduling/waitlist.rs` probes at 10%, 13% and 15%, where it probed at 10%, 20% and 30%, since [the thresholds moved](../321-refusing-before-the-collapse.md) from 15% and 25% to 12% and 14%. Second reader, by reading and running it: as strict, and called for. Refreshes are now held to 15%, so the old thresholds could no longer be passed for long. Each is still bracketed, more closely, and the users who are spared are the same.
 - `one_link_that_is_down_does_not_hold_up_a_refresh_for_ten_seconds`, `a_programs_rebuild_does_not_wait_long_for_a_starved_node` and `a_node_that_runs_for_a_twentieth_of_each_second_is_found_starved_in_the_time_left_for_a_fault` lose their marks. Second reader, by reading: stricter, with the same limits and workloads.
-- `tests/faults/test_limits.py::test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table`: its million rows now pass, and a new case of three million is the expected failure. `tests/faults/test_long_merges.py` lost its mark of one. No limit changed. Awaiting a second reader.
-- `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Awaiting a second reader.
-- `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. Awaiting a second reader.
 - `crates/sim/tests/stories/opening.rs::a_wide_opening_makes_no_refresh_of_levels_that_are_nearly_whole`: [the opening now ended](../300-no-slow-node-sets-the-wait.md) before a refresh came due, so it failed its own check of that. A chunk takes 120 ms in place of 60, with the same demands. A second reader found both assertions unchanged, and the longer chunk needed for the second.
 - The tests of lanes in `crates/protocol/src/coordinator/placement.rs` moved to `lanes.rs`, where a third run of a lane must find it cached too. A second reader found them as strict.
 - `tests/faults/test_limits.py::test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table`: its million rows now pass, and a new case of three million is the expected failure. `tests/faults/test_long_merges.py` lost its mark of one. No limit changed. A second reader found both stricter, since each case that was excused must now pass.
-- `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Second reader, by reading: as strict. The same pages are compared, and the mapper takes two passes for a median.
 - `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Second reader, by reading and running it: as strict. The pages must still be equal, and the mapper asks the same question before it takes one pass.
-- `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. Awaiting a second reader.
-- `crates/sim/tests/stories/opening.rs::a_wide_opening_makes_no_refresh_of_levels_that_are_nearly_whole`: [the opening now ended](../300-no-slow-node-sets-the-wait.md) before a refresh came due, so it failed its own check of that. A chunk takes 120 ms in place of 60, with the same demands. Awaiting a second reader.
-- The tests of lanes in `crates/protocol/src/coordinator/placement.rs` moved to `lanes.rs`, where a third run of a lane must find it cached too. Awaiting a second reader.
-- `tests/faults/test_isolation.py::test_random_greedy_queries_harm_only_themselves`: none of seeds 6 to 11 was too much for the cluster any more, so it failed its own check of that. It runs the same six, and then further seeds until one is. The demands are the same. Awaiting a second reader.
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. A second reader found it as strict: the job has less room, and must still evict, finish exactly and free all that it held. Only 6 to 8 MiB are known to serve, so any change to a page's size needs this measured again, as does the 8 MiB case of the test after it.
 - `tests/faults/test_isolation.py::test_random_greedy_queries_harm_only_themselves`: none of seeds 6 to 11 was too much for the cluster any more, so it failed its own check of that. It runs the same six, and then further seeds until one is. The demands are the same. Second reader, by reading: as strict about harm, since no seed is dropped or repeated and each must do none. The check that some query reaches a limit now has up to 24 seeds, where it had six.
+- `tests/audit/batch/check.py::accepted_at` took a refused submit for an accepted one, so P33 failed on a right refusal. It now ignores a `done` that was refused. Second reader, by reading: right, and as strict. A refusal still needs its excuse, and still fails after any 200, event or answer. The error planted for P33 has not been run.

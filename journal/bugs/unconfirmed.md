@@ -45,6 +45,13 @@ These were found by reading, or seen once. None has a test yet.
 - After etcd is lost, a first token that had been revoked is valid again; and a later `cluster up -- X` forgets earlier options of the nodes (both by reading).
 - A mapper whose node could not open files was tried three times on that node, and failed its job ([the fourteenth audit](../audit/runs.md)).
 - A node of 128 MiB, built with little optimisation, once peaked at 163 MiB, just over the promised 160. It had built a sample, and ran four queries at a time on 1.2 million rows. Two more runs of nearly the same queries peaked at 154 and 150 MiB, the last beside 140 on an earlier build. Larger code and [pages that share memory](../231-ranks-in-place-of-sorting.md) are both possible causes.
+- A retention of 20 s deleted nothing in 166 s, while a continuous job's coordinators kept being replaced ([the eighteenth audit](../audit/runs.md#trials-on-the-release)). That was on the release, but the likely cause remains: each new coordinator waits 60 s before it moves the job's pin (`PIN_PERIOD` in `window_driver.rs`).
+- A lone `count(DISTINCT id)` with no `GROUP BY` did not narrow after the sample.
+- On a saturated disk, nodes on the embedded store piled up hundreds of blocked threads each, and had not recovered minutes later. The release and this build both did so.
+- In two noisy pairs of runs under 80 analysts, this build ended half as many jobs as the release: 9 and 7, against 18 and 13. The cause was not traced.
+- A reducer that waits for a paced slice's turn may be judged `slow_shuffle` for it.
+- [Deleting dropped tables early](../371-uploads-and-dropped-tables.md) can fail a query of one that is still being planned.
+- The rebuild of a reducer of a program that is not deterministic can still hang, rarely.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
@@ -61,9 +68,6 @@ In one audit, with the store away, an `until_error` job that read a whole cached
 
 In [the seventeenth audit](../audit/runs.md), at a load of 131, a program went 10.9 s without a refresh. A node was killed while the job was still recovering from the
 death of all nodes. The sixteenth saw the same. It has not been tried on a quiet machine.
-
-The batch audit can report P33 wrongly: `accepted_at` takes a refused request's `done` for an acceptance, so a racing submit's right 400 is not excused.
-That happened in both of the seventeenth audit's batch runs. The same entry lists three errors that the checks of P105 and P106 miss.
 
 **Open:** on 400 machines under the full load, three etcd members of 2 cores each ran out of CPU, and the cluster had not recovered 7 minutes later. It was seen once, and has no test.
 Watches and lost leases now ease off, but that has not been tried at this size, and [the first cause is not proved](../213-an-etcd-that-stayed-overloaded.md).
