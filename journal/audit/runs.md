@@ -964,6 +964,26 @@ By reading:
 - With Kafka, `drain_node`, `cut_from_store` and `pause_all`; the last also with the embedded stores.
 - A quiet machine, `batch --embedded`, `--wrong-clock` and `--plant`, and the fourteenth audit's added faults.
 
+## 18. The build of aaa63125, the final engine
+
+**No check was broken, under 24 faults. The runs were shortened** to 170 s of faults each, from the 350 to 550 s of `make audit`, so each met
+only a minority of the kinds of fault. An eighteenth auditor, who wrote none of the code, made each run once, on a fresh seed, with no
+`--without` and no change to a check. The three went at once, on six cores each, at a load of 10 to 35 on 32 cores.
+
+| Run | Recorder and options | Seed | Faults | Took | Checks | Broken |
+| --- | --- | --- | ---: | ---: | ---: | ---: |
+| b40 | `batch` | 1799430468 | 9 | 273 s | 14,651 | 0 |
+| e33 | `streams --setup embedded` | 1799430469 | 9 | 282 s | 599,702 | 0 |
+| k25 | `streams --setup kafka` | 1799430470 | 6 | 316 s | 542,181 | 0 |
+
+Most of the streams' checks are of single records. Among all checks were 632 exact answers (P4), 708 waits for a refresh (P2), 170,685
+acknowledged records (P8) and 3,709 windows held against DuckDB (P44). Of the 27 jobs that no fault met, the slowest had a usable estimate after 10.3 s.
+
+### Not exercised
+
+- Most kinds of fault in each run: with Kafka, `kill_node` and `kill_broker` among them. So few waits do not show that b38's breach of P2 is gone.
+- `--cached`, `--setup topic`, `batch --embedded`, `--upgrade-from`, the migration, `--plant` and `--corrupt`.
+
 ## make chaos
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third
