@@ -964,6 +964,52 @@ By reading:
 - With Kafka, `drain_node`, `cut_from_store` and `pause_all`; the last also with the embedded stores.
 - A quiet machine, `batch --embedded`, `--wrong-clock` and `--plant`, and the fourteenth audit's added faults.
 
+## 18. The build of 4af79e33
+
+**This audit is incomplete: three shortened recorders and the migration ended, and no cluster of `make chaos` did.** In those, no record
+was lost or doubled, and no answer or window was wrong. P2 was broken five times, and P39 once. An eighteenth auditor, who wrote none of
+the engine, [extended the recorders](promises.md#added-for-the-build-of-4af79e33), and had nine minutes for the runs. Each was made once,
+all together, beside CI. The load was 3,300 to 4,500 on 32 cores for most of that time, and at first the machine could start no more threads.
+
+| Run | Recorder and options | Seed | Faults | Checks | Broken |
+| --- | --- | --- | --- | ---: | --- |
+| b40 | `batch --cached --seconds 237` | 1799427964 | 10 | 9,282 | P2: 5 of 451; P39: 1 of 10 |
+| b41 | `batch --seconds 120 --upgrade-from` the release, a54b7bf1 | 1799427967 | 3, of which one was the upgrade | 697 | none; two jobs started again by themselves |
+| k25 | `streams --setup kafka --seconds 237` | 1799427963 | 9 | 588,021 | none |
+| m1 | `migration --rounds 4` | 1799427963 | 12 waves of kills, each before the migration had logged its end | 4 rounds | none |
+
+- **P2.** The waits were 10.1 to 15.4 s, during `slow_node`, `kill_empty` and `cut_from_peers`. They were not traced.
+- **P39.** Two nodes failed one probe of `/readyz` 7 s after `store_slow`, just after all had passed one. Both logged that etcd was not
+  answering at about that time, and both were ready after the next fault. The load is the likely cause.
+
+### Runs that gave no verdict
+
+The uncached batch run, both embedded streams runs, the streams' upgrade from the release, and three clusters of `make chaos` could not
+start processes or threads (`EAGAIN`). Some of their nodes exited with a panic, and others with an error. A fourth cluster, with Kafka,
+was stopped unjudged after nine minutes.
+
+On the release, one cluster of `make chaos` passed 27 faults (seed 900) in 8.6 minutes, and 10.8 of CPU. At that rate its 1,000 faults
+need about seven hours of CPU.
+
+### Trials on the release
+
+- **A retention deleted nothing** in `streams --setup embedded --seed 11 --seconds 60`, which broke P106 for 25 records. With 20 s, all 106
+  records were there 166 s after the first. The likely cause, by reading `window_driver.rs`: each new coordinator waits a fresh 60 s before it
+  moves its job's pin, so a job that moves more often never moves it. No test shows this yet. P106 held in k25.
+- **`regr_slope` was called a value so far, but differed from its receipt**, in two estimates of a growing table (`batch --seed 11
+  --seconds 90`, P5). It is now an estimate with an interval, and that check held in b40.
+
+### Can the checks fail?
+
+`--corrupt` found all 25 errors, of which 9 are new, and `--plant` all 14 new ones for saved tables, versions and upgrades. The rest of
+`--plant` was not run, and that includes three new errors, for P33, P93 and P109. No error is planted for the migration.
+`accepted_at` no longer takes a refusal for an acceptance. No record with that false alarm was at hand to try it on.
+
+### Not exercised
+
+Later commits, a quiet machine, most kinds of fault, `--setup topic`, a roll back to the release, and what the list calls unchecked.
+`streams --upgrade-from` has never run to its end.
+
 ## make chaos
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third

@@ -185,3 +185,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_limits.py::test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table`: its million rows now pass, and a new case of three million is the expected failure. `tests/faults/test_long_merges.py` lost its mark of one. No limit changed. Awaiting a second reader.
 - `crates/compute/src/aggregate/tests/retiring.rs::one_pass_gives_the_page_of_two`: a median [now keeps its retired values](../351-more-kinds-of-interval.md), so it is never mapped in one pass. The test demands that, and has `mode` in its place, which keeps the same counted list. Awaiting a second reader.
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. Awaiting a second reader.
+- `tests/audit/batch/check.py::accepted_at` took a refused submit for an accepted one, so P33 failed on a right refusal. It now ignores a `done` that was refused. Awaiting a second reader.
