@@ -1013,14 +1013,14 @@ Later commits, a quiet machine, most kinds of fault, `--setup topic`, a roll bac
 ## 19. The build of aaa63125, the final engine
 
 **No check was broken, under 24 faults. The runs were shortened** to 170 s of faults each, from the 350 to 550 s of `make audit`, so each met
-only a minority of the kinds of fault. An eighteenth auditor, who wrote none of the code, made each run once, on a fresh seed, with no
+only a minority of the kinds of fault. A nineteenth auditor, who wrote none of the code, made each run once, on a fresh seed, with no
 `--without` and no change to a check. The three went at once, on six cores each, at a load of 10 to 35 on 32 cores.
 
 | Run | Recorder and options | Seed | Faults | Took | Checks | Broken |
 | --- | --- | --- | ---: | ---: | ---: | ---: |
-| b40 | `batch` | 1799430468 | 9 | 273 s | 14,651 | 0 |
+| b42 | `batch` | 1799430468 | 9 | 273 s | 14,651 | 0 |
 | e33 | `streams --setup embedded` | 1799430469 | 9 | 282 s | 599,702 | 0 |
-| k25 | `streams --setup kafka` | 1799430470 | 6 | 316 s | 542,181 | 0 |
+| k26 | `streams --setup kafka` | 1799430470 | 6 | 316 s | 542,181 | 0 |
 
 Most of the streams' checks are of single records. Among all checks were 632 exact answers (P4), 708 waits for a refresh (P2), 170,685
 acknowledged records (P8) and 3,709 windows held against DuckDB (P44). Of the 27 jobs that no fault met, the slowest had a usable estimate after 10.3 s.
