@@ -3,7 +3,7 @@
 **The problem.** Silence must close windows, yet no record that was acknowledged within the allowed lateness may be late. An
 append can be under way, or its node frozen, at the very moment that a partition looks idle. And any clock can be wrong.
 
-These were chosen by argument. The seeded test (`protocol/sequencer/tests.rs`) then checked the argument.
+These were chosen by argument. The seeded test (`protocol/sequencer/tests/mod.rs`) then checked the argument.
 
 ## Idle advances
 

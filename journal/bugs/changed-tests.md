@@ -63,8 +63,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `make test-measured` runs half as many tests at once, each on its four cores as before. With all 32 cores in use, a virtual machine was denied 10 to 33% of its time, and three runs of the fault test and [the test of 80 analysts](jobs-refresh-is-late-when-time-is-stolen.md) failed. With half of them idle it was denied 3 to 4%. The stage will take up to twice as long. Second reader: accepted, since each test keeps its own cores.
 - `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`: it was an expected failure, and paused until there was a watermark, which now never comes. It pauses for 8 s, demands that none comes, and also runs on one partition. Second reader: stricter. The pause outlasts both old waits, and a slow machine cannot fail it.
 - `tests/streams/test_watermarks.py::test_a_lone_first_batch_is_believed_if_too_few_contradict_it`: its stream has the default `--idle`, and not an hour. With an hour it demanded [the bug](windows-lone-misdated-first-batch.md) for a backfill that pauses after its first batch. The assertion is the same. Second reader: as strict for the default, and the verdict is the same however long the sender takes. What happens with an hour changed on purpose, and the sequencer's test holds that.
-- `crates/protocol/src/sequencer/tests.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`: it demanded that a first record be believed once the other partitions were seen to be empty, which was the same bug. It now demands no watermark there, and the old one beside a partition that agrees. Second reader: as strict; each case pins the front.
-- `crates/protocol/src/sequencer/tests.rs`: its driver searches for an overdue batch's key, as the node's does. The decisions of the fixture in `crates/storage/src/streams/tests.rs` have a key each. No assertion changed. Second reader: as strict, and the driver's search is the node's.
+- `crates/protocol/src/sequencer/tests/watermarks.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`: it demanded that a first record be believed once the other partitions were seen to be empty, which was the same bug. It now demands no watermark there, and the old one beside a partition that agrees. Second reader: as strict; each case pins the front.
+- `crates/protocol/src/sequencer/tests/mod.rs`: its driver searches for an overdue batch's key, as the node's does. The decisions of the fixture in `crates/storage/src/streams/tests.rs` have a key each. No assertion changed. Second reader: as strict, and the driver's search is the node's.
 - `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: its header of three numbers is now refused, and has moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`. A header of two, which is still misread, takes its place. Second reader: stricter for the file that moved. The reader narrowed the refusals and chose the new case, so that part has had no other.
 - `tests/audit/batch/statements.py`: the cancel of a hostile job is repeated until a node answers or the run's deadline passes, as every other cancel is. It gave up after ten tries in a second, so a job that was accepted just before all nodes were killed rightly ran on, and was then reported under P22, P30 and P65. No check has changed. Second reader: as strict. Only silence, 429 and 503 are retried, the run's deadline ends the loop, and each reply is still recorded and checked, so a job that outlives an accepted cancel is still reported. Read, and not run.
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`: it no longer accepts a refusal. It, `test_coalesce_takes_text_for_a_time_in_a_select_list`, `test_using_column_of_a_subquery_without_an_alias_can_be_filtered`, `test_subquery_is_answered_through_an_alias`, `test_nanoseconds_are_joined_with_a_column_that_has_a_far_date` and `test_any_float_can_be_cast_to_numeric` lose their marks, keep their cases and gain others. Second reader: all are stricter, and none depends on timing.

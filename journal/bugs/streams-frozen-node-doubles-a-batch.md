@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** streams (by reading)
 - **Found by:** the author of the `streams` report on `96875c7`
-- **Tests:** `tests/faults/test_stream_clocks.py::test_a_copy_that_reaches_the_log_after_its_key_has_expired_counts_once`, `crates/protocol/src/sequencer/tests.rs::a_copy_that_a_frozen_node_appends_after_its_key_has_expired_does_not_count_again`, `crates/storage/src/streams/tests.rs::an_expired_key_is_found_in_the_stored_decisions`, `crates/node/src/streams/freezes.rs::only_the_moments_after_a_long_freeze_are_suspect`
+- **Tests:** `tests/faults/test_stream_clocks.py::test_a_copy_that_reaches_the_log_after_its_key_has_expired_counts_once`, `crates/protocol/src/sequencer/tests/keys.rs::a_copy_that_a_frozen_node_appends_after_its_key_has_expired_does_not_count_again`, `crates/storage/src/streams/tests.rs::an_expired_key_is_found_in_the_stored_decisions`, `crates/node/src/streams/freezes.rs::only_the_moments_after_a_long_freeze_are_suspect`
 
 **How it showed.** By reading, and then in the sequencer's test. A node freezes with a batch, and the sender sends it to
 another. The first wakes 70 minutes later and appends its copy, which counts too. A freeze of 15 minutes is enough if it

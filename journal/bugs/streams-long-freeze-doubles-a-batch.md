@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** not recorded
-- **Tests:** `tests/faults/test_stream_clocks.py::test_a_copy_that_reaches_the_log_after_the_history_has_forgotten_its_key_counts_once`, `tests/faults/test_stream_clocks.py::test_a_copy_that_a_machine_was_reading_when_it_was_suspended_counts_once`, `tests/faults/test_stream_clocks.py::test_a_request_that_waited_in_its_socket_through_a_suspend_is_not_taken_for_a_fresh_one`, `crates/protocol/src/sequencer/tests.rs::an_overdue_batch_that_cannot_be_checked_is_left_out`, `crates/protocol/src/sequencer/tests.rs::no_sender_is_told_early_of_a_batch_that_a_successor_could_leave_out`, `crates/storage/src/streams/tests.rs::a_logged_batch_shows_whether_its_sender_gave_a_key`, `crates/storage/src/streams/log/embedded.rs::a_writer_that_slept_for_hours_links_nothing_more`
+- **Tests:** `tests/faults/test_stream_clocks.py::test_a_copy_that_reaches_the_log_after_the_history_has_forgotten_its_key_counts_once`, `tests/faults/test_stream_clocks.py::test_a_copy_that_a_machine_was_reading_when_it_was_suspended_counts_once`, `tests/faults/test_stream_clocks.py::test_a_request_that_waited_in_its_socket_through_a_suspend_is_not_taken_for_a_fresh_one`, `crates/protocol/src/sequencer/tests/keys.rs::an_overdue_batch_that_cannot_be_checked_is_left_out`, `crates/protocol/src/sequencer/tests/keys.rs::no_sender_is_told_early_of_a_batch_that_a_successor_could_leave_out`, `crates/storage/src/streams/tests.rs::a_logged_batch_shows_whether_its_sender_gave_a_key`, `crates/storage/src/streams/log/embedded.rs::a_writer_that_slept_for_hours_links_nothing_more`
 
 **How it showed.** It is what [the first fix](streams-frozen-node-doubles-a-batch.md) left. With `--history 1m`, a copy that
 reached the log 70 minutes late counted again. So did one whose body a node was reading when its date leapt by 70 minutes, as in a suspend.

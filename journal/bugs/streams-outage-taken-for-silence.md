@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** streams 3
 - **Found by:** the author of the `streams` report on `96875c7`
-- **Tests:** `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds`, `crates/protocol/src/sequencer/tests.rs::the_wait_for_silence_starts_again_after_an_outage`
+- **Tests:** `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds`, `crates/protocol/src/sequencer/tests/watermarks.rs::the_wait_for_silence_starts_again_after_an_outage`
 
 **How it showed.** One partition was unreachable for 8 s while `stream send` loaded 1,000 old records. 732 were late,
 and their window was published with 268.

@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** not recorded
-- **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`, `crates/protocol/src/sequencer/tests.rs::a_lone_first_batch_waits_for_a_second_or_for_the_stream_to_go_idle`
+- **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`, `crates/protocol/src/sequencer/tests/watermarks.rs::a_lone_first_batch_waits_for_a_second_or_for_the_stream_to_go_idle`
 
 **How it showed.** It is what two fixes left: [for one partition](windows-misdated-first-batch-of-one-partition.md), and
 [for several](windows-misdated-first-record.md). One record dated now was sent to a new stream, the sender paused, and then

@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a second reader
-- **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late`, `tests/streams/test_watermarks.py::test_a_lone_first_batch_is_believed_if_too_few_contradict_it`, `crates/protocol/src/sequencer/tests.rs::the_batches_after_a_lone_first_one_decide_whether_it_was_misdated`
+- **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late`, `tests/streams/test_watermarks.py::test_a_lone_first_batch_is_believed_if_too_few_contradict_it`, `crates/protocol/src/sequencer/tests/watermarks.rs::the_batches_after_a_lone_first_one_decide_whether_it_was_misdated`
 
 **How it showed.** A second reader sent one record dated now to a new stream of one partition, and then old records in
 order. All of those were late.

@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the reviewer who attacked [another fix](windows-misdated-record-moves-watermark.md)
-- **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_record_makes_no_backfill_late`, `crates/protocol/src/sequencer/tests.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`
+- **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_record_makes_no_backfill_late`, `crates/protocol/src/sequencer/tests/watermarks.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`
 
 **How it showed.** A second reader dated the first of 60 old records now, and 19 of the others were late.
 

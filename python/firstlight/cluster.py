@@ -156,7 +156,7 @@ class Cluster(SinkRequests):
         source: Location | Frame,
         *,
         schema: str | None = None,
-        # Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api.rs.
+        # Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api/tables.rs.
         skip_bad_records: bool = False,
         header: str | None = None,
         delimiter: str | None = None,

@@ -42,7 +42,7 @@ pub enum TableCommand {
         #[arg(long, value_name = "\"col TYPE, ...\"")]
         schema: Option<String>,
         /// Count and skip text records that cannot be parsed, instead of failing the job
-        // Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api.rs.
+        // Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api/tables.rs.
         #[arg(long)]
         skip_bad_records: bool,
         #[command(flatten)]

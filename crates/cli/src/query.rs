@@ -69,7 +69,7 @@ pub struct LocalTables {
     #[arg(long, value_name = "NAME=\"col TYPE, ...\"", value_parser = parse_named_value, requires = "table")]
     schema: Vec<(String, String)>,
     /// Count and skip text records that cannot be parsed, instead of failing
-    // Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api.rs.
+    // Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api/tables.rs.
     #[arg(long, requires = "table")]
     skip_bad_records: bool,
     #[command(flatten)]

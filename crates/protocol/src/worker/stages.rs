@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_model::{Failure, Input, Label, NodeId, StageId};
+use firstlight_model::{Failure, Input, NodeId, StageId};
 
 use super::reducer::Reducer;
 use super::stage_input::{Pulled, StageInput};
-use super::{Worker, WorkerAction};
+use super::{Gathered, Worker, WorkerAction};
 use crate::{
     Assignment, Commit, JobSpec, Pull, ReduceTask, StageOutputId, StageProgress, StageReport, StageRun, StageSlice,
     Stall, Task, Time, Timeouts,
@@ -30,15 +30,6 @@ pub enum StageResult<D> {
     Output(D),
     /// The partition's partial result, if it was the last stage.
     PartialResult(Bytes),
-}
-
-/// Pieces that together are exactly `label`.
-#[derive(Debug)]
-pub struct Gathered<D> {
-    /// The cut's chunks, or sources of a stage output.
-    pub label: Label,
-    /// The data.
-    pub pieces: Vec<D>,
 }
 
 pub(super) struct StageRunner<D> {
