@@ -228,7 +228,12 @@ def test_a_job_that_someone_else_cancels_gives_no_result(db):
         list(query)
 
 
-@pytest.mark.parametrize("waiting", ["query.exact()", "for answer in query: time.sleep(600)"])
+# A signal that arrives just as `time.sleep` begins is raised only when that sleep ends, so the sleeps are short.
+@pytest.mark.parametrize(
+    "waiting",
+    ["query.exact()", "for answer in query: [time.sleep(0.1) for _ in range(6000)]"],
+    ids=["in the client", "in the body of a loop"],
+)
 def test_ctrl_c_stops_the_job_and_spares_the_engine(firstlight, endless_tables, waiting):
     script = f"""if True:
         import firstlight, os, signal, threading, time
