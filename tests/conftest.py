@@ -14,6 +14,7 @@ import pytest
 from support import data, endless, words
 from support.binary import Firstlight
 from support.cluster import STORES, Cluster, running_cluster
+from support.folders import in_memory_if_roomy
 from support.oracle import Oracle
 from support.tables import Tables
 
@@ -65,12 +66,14 @@ def endless_tables(made_once) -> Tables:
 
 @pytest.fixture(scope="session")
 def cluster_on(firstlight, tmp_path_factory) -> Iterator[Callable[[str], Cluster]]:
-    """This worker's four nodes on a store. They start when they are first asked for."""
+    """This worker's four nodes on a store. They start when they are first asked for.
+
+    They run thousands of jobs, each cut of which is synced, so on a disk they would slow every other test down."""
     with ExitStack() as stack:
 
         @cache
         def cluster_on(store: str) -> Cluster:
-            folder = tmp_path_factory.mktemp(store)
+            folder = stack.enter_context(in_memory_if_roomy(tmp_path_factory.mktemp(store)))
             return stack.enter_context(running_cluster(firstlight, folder, store, nodes=4, threads=2, memory="1GiB"))
 
         yield cluster_on
@@ -81,7 +84,7 @@ def cluster(request, cluster_on) -> Iterator[Cluster]:
     """A test that takes this runs against both stores. It may replace any table, but must not harm a node."""
     cluster = cluster_on(request.param)
     yield cluster
-    for job in cluster.api.json("GET", "/v1/jobs"):
+    for job in cluster.api.json("GET", "/v1/jobs?limit=0"):
         if job["state"] == "running":
             cluster.api.cancel(job["job"])
 

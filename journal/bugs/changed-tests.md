@@ -194,3 +194,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_isolation.py::test_random_greedy_queries_harm_only_themselves`: none of seeds 6 to 11 was too much for the cluster any more, so it failed its own check of that. It runs the same six, and then further seeds until one is. The demands are the same. Second reader, by reading: as strict about harm, since no seed is dropped or repeated and each must do none. The check that some query reaches a limit now has up to 24 seeds, where it had six.
 - `tests/audit/batch/check.py::accepted_at` took a refused submit for an accepted one, so P33 failed on a right refusal. It now ignores a `done` that was refused. Second reader, by reading: right, and as strict. A refusal still needs its excuse, and still fails after any 200, event or answer. The error planted for P33 has not been run.
 - `tests/api/test_python.py::test_ctrl_c_stops_the_job_and_spares_the_engine` failed once in CI, where the job ran to its end. Its loop slept for 600 s at a time, and Python raises a signal that arrives just as a sleep begins only once it ends. A script without Firstlight showed that in 4 of 300 tries on one core. The loop now sleeps 0.1 s at a time, with the same demand. It awaits a second reader.
+- `tests/api/test_commands.py` and `test_shell.py::test_ctrl_c_keeps_the_estimate_and_the_shell` demanded that a shared cluster run no job at all, and have one line with `endless` in its list of tables. An earlier test's job, or the retry of a sample's build, could fail them. They first end the jobs that users have left, and then demand that no user's job runs. Awaiting a second reader.
+- `tests/faults/test_large_state.py::test_refreshes_that_add_little_to_the_state_are_the_answers_for_their_cuts` needs two estimates, and had three. Its job also pauses between cuts, with the same query and checks. Awaiting a second reader.
+- `tests/conftest.py`: the shared clusters, whose nodes no test harms, [live in memory](../460-what-the-tests-waited-for.md). Every cluster that a test starts stays on the disk. Awaiting a second reader.

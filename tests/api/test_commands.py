@@ -19,17 +19,14 @@ SUBCOMMANDS = ["table add", "table wait", "table list", "table drop", "cluster u
 
 
 @pytest.fixture
-def oracle(load, endless_tables):
+def oracle(cluster, load, endless_tables):
+    cluster.end_jobs()
     return load(endless_tables)
 
 
 def line_with(word: str, text: str) -> str:
     [line] = [line for line in text.splitlines() if word in line]
     return line
-
-
-def running_jobs(cluster) -> list[str]:
-    return [job["job"] for job in cluster.api.json("GET", "/v1/jobs") if job["state"] == "running"]
 
 
 def test_every_command_has_help(firstlight):
@@ -69,7 +66,8 @@ def test_an_unknown_job_is_named(cluster, command):
 
 
 def test_tables_and_nodes_are_listed(cluster, oracle):
-    assert re.search(r"parquet.*2,?000,?000|2,?000,?000.*parquet", line_with("endless", cluster.run("table", "list")))
+    (line,) = re.findall(r"(?m)^\s*endless .*", cluster.run("table", "list"))
+    assert re.search(r"parquet.*2,?000,?000|2,?000,?000.*parquet", line)
     status = cluster.run("cluster", "status")
     assert all(node.api.url in line_with(node.id, status) for node in cluster.nodes)
 
@@ -77,7 +75,7 @@ def test_tables_and_nodes_are_listed(cluster, oracle):
 def test_explain_tells_the_plan_and_runs_nothing(cluster, oracle):
     text = cluster.run("explain", endless.SQL)
     assert all(word in text.lower() for word in ("endless", "lane", "block", "map", "reducer")), text
-    assert not running_jobs(cluster)
+    assert not cluster.running_jobs()
 
 
 def test_piped_output_is_just_the_exact_answer(firstlight, endless_tables):
@@ -107,7 +105,7 @@ def test_an_interrupt_ends_the_events_with_the_last_estimate(cluster, oracle):
         events += watching
     assert events[-1]["type"] == "stopped"
     assert_promises_kept(events, endless.QUICK_SQL, oracle, recomputed_at_least=2)
-    assert not running_jobs(cluster)
+    assert not cluster.running_jobs()
 
 
 def coverage_shown(screen: str) -> str | None:
@@ -125,14 +123,14 @@ def test_the_table_refreshes_in_place_and_ctrl_c_leaves_the_last_estimate(cluste
         seen = {None}
         while len(seen) <= 3:
             seen.add(terminal.wait_for(lambda screen: (it := coverage_shown(screen)) not in seen and it))
-        assert running_jobs(cluster)
+        assert cluster.running_jobs()
         terminal.press(CTRL_C)
         assert terminal.finish() in (0, 130)
     assert_one_table(terminal.text)
     assert "±" in terminal.text
     assert "stopped" in terminal.text.lower()
     assert not terminal.screen.cursor.hidden
-    assert not running_jobs(cluster)
+    assert not cluster.running_jobs()
 
 
 def test_the_exact_answer_replaces_the_estimates(firstlight, endless_tables):

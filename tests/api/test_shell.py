@@ -15,6 +15,7 @@ def wait_for_prompt(terminal: Terminal, after: str, prompt: str = "firstlight>")
 
 def test_ctrl_c_keeps_the_estimate_and_the_shell(cluster_on, endless_tables, tmp_path):
     cluster = cluster_on("embedded")
+    cluster.end_jobs()
     cluster.add_tables(endless_tables)
     with Terminal(cluster.firstlight, "shell", cluster=cluster.urls, history=tmp_path / "history") as terminal:
         wait_for_prompt(terminal, "for help")
@@ -24,7 +25,7 @@ def test_ctrl_c_keeps_the_estimate_and_the_shell(cluster_on, endless_tables, tmp
             terminal.press(CTRL_C)
             wait_for_prompt(terminal, "(?i)" + ".*".join(["stopped"] * (stops + 1)))
             assert "±" in terminal.text.split("firstlight>")[-2]
-            assert all(job["state"] != "running" for job in cluster.api.json("GET", "/v1/jobs"))
+            assert not cluster.running_jobs()
         terminal.press(b"SELECT nope FROM endless;\r")
         wait_for_prompt(terminal, "error:.*nope")
         terminal.press(b"\\until 10%\r")

@@ -8,6 +8,7 @@ from support import data
 from support.cluster import running_cluster
 from support.events import final
 from support.oracle import Oracle
+from support.pause_points import between_cuts
 from support.processes import peak_memory_bytes
 from support.promises import assert_promises_kept
 from support.tables import Tables
@@ -51,5 +52,5 @@ def test_refreshes_that_add_little_to_the_state_are_the_answers_for_their_cuts(f
     sql = f"SELECT n, count(*) AS keys, avg(v) AS v FROM ({inner}) GROUP BY n"
     with running_cluster(firstlight, tmp_path, nodes=2, threads=1) as cluster:
         cluster.add_tables(tables)
-        events = cluster.api.run(sql, receipt=True, every="100ms", reducers=2)
+        events = cluster.api.run(f"{sql} {between_cuts(10)}", receipt=True, every="100ms", reducers=2)
     assert_promises_kept(events, sql, Oracle(tables), recomputed_at_least=2)

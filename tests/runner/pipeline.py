@@ -44,18 +44,18 @@ def lane(name: str, workers: int, after: Sequence[str], cores: Sequence[int] = (
 
 def stages(cores: list[int], memory_gib: int) -> list[Stage]:
     """Three phases: all that compiles, the tests that compute, and the tests that need quiet cores. The tests that
-    mostly sleep have a few cores of their own all through the last two. A small machine runs one stage at a time."""
+    mostly sleep have a few cores of their own during the second. A small machine runs one stage at a time."""
     overlaps = len(cores) >= OVERLAP_FROM_CORES
     if overlaps:
         waiting, computing = cores[: len(cores) // 8], cores[len(cores) // 8 :]
-        heavy, measured = computing[: len(cores) // 8 * 4], computing[len(cores) // 8 * 4 :]
+        heavy, measured = cores[: len(cores) // 6 * 4], cores[len(cores) // 6 * 4 :]
     else:
         waiting = computing = heavy = measured = cores
     workers_max = max(2, min(32, memory_gib // GIB_PER_WORKER))
     # Cargo locks its folder, so Clippy needs one of its own to run beside the build.
     clippy = ["clippy", "CARGO_TARGET_DIR=target/clippy"] if overlaps else ["clippy"]
     compiling = ["clippy", "lint", "break-rules"]
-    busy = [*compiling, "rust", "computing"]
+    busy = [*compiling, "rust", "computing", "waiting"]
     return [
         # Debian's packages come first, since apt may replace a compiler.
         Stage("packages", ["packages"]),

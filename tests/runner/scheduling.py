@@ -1,6 +1,7 @@
 """Hands out the longest tests first, each to the next worker that is free, so that all workers end together."""
 
-from collections import deque
+import heapq
+from collections import defaultdict, deque
 from itertools import groupby
 
 import pytest
@@ -20,6 +21,7 @@ class LongestFirst(LoadScheduling):
     def __init__(self, config: pytest.Config, log: Producer) -> None:
         super().__init__(config, log)
         self.batches: deque[list[int]] = deque()
+        self.given_s: defaultdict[WorkerController, float] = defaultdict(float)
 
     def schedule(self) -> None:
         if self.collection is None:
@@ -36,24 +38,39 @@ class LongestFirst(LoadScheduling):
         """A worker starts a test only once it knows the next one, or that there is none."""
         if node.shutting_down:
             return
-        while self.pending and len(self.node2pending[node]) < 2:
-            self._send_batch(node)
-        if not self.pending:
-            node.shutdown()
+        while len(self.node2pending[node]) < 2:
+            if not self._send_batch(node):
+                node.shutdown()
+                return
 
-    def _send_batch(self, node: WorkerController) -> None:
+    def _send_batch(self, node: WorkerController) -> bool:
+        """Returns whether there was a batch for this worker."""
         if not self.pending:
-            return
+            return False
         # At the start, and again if a worker has crashed and given its tests back.
         if not self.batches:
             self.batches.extend(sorted(self._make_batches(), key=self._seconds, reverse=True))
-        # Whatever is queued behind a long test must wait for it, so that should be the shortest batch.
-        is_busy_for_long = self._seconds(self.node2pending[node]) > 4 * BATCH_S
-        batch = self.batches.pop() if is_busy_for_long else self.batches.popleft()
+        if not (batch := self._next_batch(node)):
+            return False
+        self.batches.remove(batch)
         for test in batch:
             self.pending.remove(test)
         self.node2pending[node].extend(batch)
         node.send_runtest_some(batch)
+        self.given_s[node] += self._seconds(batch)
+        return True
+
+    def _next_batch(self, node: WorkerController) -> list[int] | None:
+        """A worker must be given its next batch early. If it is busy for long, it gets the one that should be the
+        longest left when it is free, or none if the others should have begun them all by then."""
+        others = sorted(self.given_s[it] for it in self.nodes if it is not node and not it.shutting_down)
+        if not others or self._seconds(self.node2pending[node]) <= 4 * BATCH_S:
+            return self.batches[0]
+        for batch in self.batches:
+            if self.given_s[node] <= others[0]:
+                return batch
+            heapq.heapreplace(others, others[0] + self._seconds(batch))
+        return None
 
     def _make_batches(self) -> list[list[int]]:
         limit_s = min(BATCH_S, self._seconds(self.pending) / (BATCHES_PER_WORKER * len(self.nodes)))

@@ -12,7 +12,7 @@ from support.api import Api
 from support.binary import Firstlight, flags
 from support.etcd import running_etcd
 from support.events import Event
-from support.processes import Pid, free_ports, reserve_port
+from support.processes import Pid, free_ports, reserve_port, wait_until
 from support.tables import Table, Tables
 
 STORES = ("embedded", "etcd")
@@ -109,6 +109,17 @@ class Cluster:
     def sql(self, sql: str, **options) -> list[Event]:
         """The events that `firstlight sql` prints."""
         return self.firstlight.events("sql", sql, cluster=self.urls, **options)
+
+    def running_jobs(self) -> list[str]:
+        """Those of users. The cluster's own, which build samples, may start at any time."""
+        jobs = self.api.json("GET", "/v1/jobs?limit=0")
+        return [job["job"] for job in jobs if job["state"] == "running" and job["user"] != "(cluster)"]
+
+    def end_jobs(self) -> None:
+        """Cancels users' jobs, such as those that earlier tests left, and waits until they have ended."""
+        for job in self.running_jobs():
+            self.api.cancel(job)
+        wait_until(lambda: not self.running_jobs(), "the cancelled jobs have ended")
 
     def add_table(self, name: str, path: Path | str, sample: str | None = "off", **options) -> None:
         """Adds a table, by default with no sample: building one is a job in the background, which would disturb a
