@@ -14,7 +14,7 @@ the same name.
 
 **Fix.** After that error, each subquery in a `FROM` is given an alias, and the query is planned once more.
 
-**Cost.** Such a query is planned twice.
+**Cost.** Such a query was planned twice, until [the binder found the clash](../441-binding-once.md).
 
 **Attacked.** 33 queries against DuckDB and 96875c7. Ambiguous names stay refused, correlated ones keep their meaning, and
 a table that is named `"SUBQUERY0"` does no harm. No answer was wrong. Two forms [were mended later](sql-using-beside-subquery-without-alias.md):

@@ -1,8 +1,11 @@
 """A fixed set of the random queries in `fuzz`. `make fuzz` runs more."""
 
+from functools import partial
+
 import pytest
 
 from sql.fuzz import joins, windows
+from sql.fuzz.grammar import expand
 from sql.fuzz.trial import Outcome, run_seed
 from support import column_cache
 from support.cluster import running_cluster
@@ -41,6 +44,11 @@ def test_queries_that_skip_blocks_agree_with_duckdb(seed, cluster_on, tmp_path):
 @pytest.mark.parametrize("write_query", [joins.query, windows.query], ids=["joins", "windows"])
 def test_joins_of_many_tables_and_window_functions_agree_with_duckdb(write_query, cluster_on, tmp_path):
     assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, 0, QUERIES, write_query=write_query)))
+
+
+@pytest.mark.parametrize("form", ["clashing", "over groups"])
+def test_clashing_names_and_windows_over_groups_agree_with_duckdb(form, cluster_on, tmp_path):
+    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, 0, QUERIES, write_query=partial(expand, name=form))))
 
 
 @pytest.mark.parametrize("memory", [column_cache.ROOMY, column_cache.CRAMPED], ids=["roomy", "cramped"])

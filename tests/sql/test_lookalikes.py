@@ -40,3 +40,7 @@ def test_distinct_rows_are_sorted_by_a_selected_expression(judge, sql):
 )
 def test_an_outer_table_may_have_the_name_of_a_subquery_s_column(judge, sql):
     judge.check(sql)
+
+
+def test_a_subquery_s_struct_wins_over_an_outer_table_of_its_name(judge):
+    judge.check("SELECT id, (SELECT max(z.k) FROM (SELECT {'k': id + 50} AS z FROM t) q) FROM u z")

@@ -4,9 +4,11 @@ import argparse
 import sys
 import tempfile
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 from sql.fuzz import joins, windows
+from sql.fuzz.grammar import expand
 from sql.fuzz.trial import run_seed
 from support import column_cache
 from support.binary import RELEASE_BUILD, Firstlight
@@ -25,6 +27,9 @@ def main() -> int:
     writer = {"dest": "write_query", "action": "store_const"}
     parser.add_argument("--joins", const=joins.query, help="try the planner, with joins of many tables", **writer)
     parser.add_argument("--windows", const=windows.query, help="try window functions and their frames", **writer)
+    clashes, groups = (partial(expand, name=name) for name in ("clashing", "over groups"))
+    parser.add_argument("--clashes", const=clashes, help="try the binder, with names that look alike", **writer)
+    parser.add_argument("--groups", const=groups, help="try window functions over groups", **writer)
     parser.add_argument("--cached", action="store_true", help="give the nodes enough memory for a cache of columns")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)

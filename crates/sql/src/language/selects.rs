@@ -8,13 +8,12 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::walk::walk_mut;
 
-/// Gives an alias to every subquery in a `FROM`, and returns whether any lacked one.
-pub(super) fn name_all(statement: &mut Statement) -> bool {
+/// Gives an alias to every subquery in a `FROM`.
+pub(super) fn name_all(statement: &mut Statement) {
     let mut named = 0;
     for_each_select(statement, |select, _| {
         select.from.iter_mut().for_each(|it| name_subqueries(it, "SUBQUERY", &mut named))
     });
-    named > 0
 }
 
 /// Names the subqueries in `FROM` that have no alias, so that every column can be qualified.

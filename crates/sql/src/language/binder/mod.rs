@@ -2,14 +2,18 @@
 //!
 //! The walk works out the columns of each `FROM` from the catalog and the text. With those it spells out what DataFusion
 //! would not resolve, or would resolve otherwise than DuckDB: [`aliases`] in `WHERE` and in later columns, `*` over
-//! merged columns, `COLUMNS`, sort keys that an alias hides, and the [`spellings`] of `UNPIVOT`'s names.
+//! merged columns, `COLUMNS`, sort keys that an alias hides, and the [`spellings`] of `UNPIVOT`'s names. It also finds the
+//! [`clashes`] between names that DataFusion would confuse, so a query is planned only once.
 //!
 //! Invariant: the binder never decides that a name is unknown. It leaves such a name for the planner to report.
 
 mod aliases;
+mod clashes;
 mod names;
 mod spellings;
 mod stars;
+mod subquery_numbers;
+mod table_names;
 
 use std::collections::HashSet;
 
@@ -23,15 +27,26 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use self::aliases::Alias;
+use self::clashes::{Clashes, PASSED_ON};
 use super::catalog::Catalog;
 use super::forms::columns;
 use super::written_aliases::{WrittenAliases, place};
-use super::{group_by, ordering, selects, shadowing, snippets, subquery_names, text_limits, using};
+use super::{group_by, ordering, selects, shadowing, snippets, text_limits, using};
 use crate::error::Result;
 use crate::semantics::distinct_names;
 
 /// Builds the unoptimised plan.
 pub(super) fn plan(mut statement: Statement, written: &WrittenAliases, catalog: &Catalog) -> Result<LogicalPlan> {
+    let (mut bound, clashes) = bind(statement.clone(), written, catalog)?;
+    // Binding writes out the names of tables, so it starts afresh if those change.
+    if clashes.cure(&mut statement, catalog) {
+        bound = bind(statement, written, catalog)?.0;
+    }
+    text_limits::check_tree(&bound)?;
+    Ok(ordering::fix_hidden_columns(SqlToRel::new(catalog).sql_statement_to_plan(bound)?)?)
+}
+
+fn bind(mut statement: Statement, written: &WrittenAliases, catalog: &Catalog) -> Result<(Statement, Clashes)> {
     let mut merges_columns = false;
     selects::for_each_select(&mut statement, |select, _| merges_columns |= using::merges_columns(select));
     // DataFusion cannot exclude a hidden column from a `*` over two tables that both have it.
@@ -44,6 +59,8 @@ pub(super) fn plan(mut statement: Statement, written: &WrittenAliases, catalog: 
         subqueries: Vec::new(),
         scopes: Vec::new(),
         added_terms: 0,
+        bound_subqueries: 0,
+        clashes: Clashes::default(),
     };
     let mut named = 0;
     selects::for_each_select(&mut statement, |select, mut order| {
@@ -55,18 +72,7 @@ pub(super) fn plan(mut statement: Statement, written: &WrittenAliases, catalog: 
     if let Statement::Query(query) = &mut statement {
         binder.query(query)?;
     }
-    text_limits::check_tree(&statement)?;
-
-    let planner = SqlToRel::new(catalog);
-    let plan = match planner.sql_statement_to_plan(statement.clone()) {
-        // Only the planner knows which expressions it gives the same name.
-        Err(error) if subquery_names::may_have_collided(&error) => {
-            subquery_names::number(&mut statement)?;
-            planner.sql_statement_to_plan(statement)
-        }
-        outcome => outcome,
-    };
-    Ok(ordering::fix_hidden_columns(plan?)?)
+    Ok((statement, binder.clashes))
 }
 
 struct Binder<'a> {
@@ -82,6 +88,9 @@ struct Binder<'a> {
     scopes: Vec<Scope>,
     /// How many terms the definitions of aliases have added.
     added_terms: usize,
+    /// How many subqueries in expressions have been bound.
+    bound_subqueries: usize,
+    clashes: Clashes,
 }
 
 /// The names that one clause of one `SELECT` can use.
@@ -153,6 +162,8 @@ impl Binder<'_> {
         for tables in &mut select.from {
             columns.extend(self.joined(tables, &columns)?);
         }
+        self.clashes.note_from(&columns);
+        let earlier_subqueries = self.bound_subqueries;
         stars::check_replacements(select, &columns)?;
         if self.qualifies_columns(select, order.as_deref()) {
             stars::expand_columns(select, &columns, self.catalog)?;
@@ -176,7 +187,14 @@ impl Binder<'_> {
         self.names_in(&mut select.having, &mut scope)?;
         self.names_in(&mut select.qualify, &mut scope)?;
         scope.selected.clone_from(&selected);
-        order.map_or(Ok(()), |order| self.names_in(order, &mut scope))?;
+        order.as_deref_mut().map_or(Ok(()), |order| self.names_in(order, &mut scope))?;
+        if self.bound_subqueries > earlier_subqueries {
+            subquery_numbers::number(select, order)?;
+        }
+        // A subquery may become a join with any query around it.
+        for outer in &self.scopes {
+            self.clashes.note_joined(outer.columns.iter().chain(&columns));
+        }
         Ok(selected)
     }
 
@@ -186,6 +204,7 @@ impl Binder<'_> {
         for join in &mut tables.joins {
             let right = self.table(&mut join.relation, &[earlier, &left].concat())?;
             let both = [&left[..], &right].concat();
+            self.clashes.note_from(&both);
             self.names_in(&mut join.join_operator, &mut Scope::of(&both))?;
             left = match join.join_operator {
                 JoinOperator::LeftSemi(_) | JoinOperator::LeftAnti(_) => left,
@@ -208,7 +227,10 @@ impl Binder<'_> {
                 self.scopes.push(Scope::of(if *lateral { earlier } else { &[] }));
                 let columns = self.query(subquery);
                 self.scopes.pop();
-                (columns?, alias)
+                let mut columns = columns?;
+                let passed_on = columns.iter_mut().filter(|column| alias.is_none() && column.relation.is_some());
+                passed_on.for_each(|column| column.spans.0.push(PASSED_ON));
+                (columns, alias)
             }
             TableFactor::NestedJoin { table_with_joins, alias } => (self.joined(table_with_joins, earlier)?, alias),
             _ => return Ok(Vec::new()),
@@ -239,5 +261,9 @@ fn aliased(columns: Vec<Column>, alias: Option<&TableAlias>) -> Vec<Column> {
     let columns = Vec::from_iter(given.chain(columns.into_iter().skip(alias.columns.len())));
     let names = distinct_names(columns.iter().map(|column| column.name.clone()));
     let relation = Some(TableReference::bare(&*alias.name.value));
-    columns.into_iter().zip(names).map(|(column, name)| Column { relation: relation.clone(), name, ..column }).collect()
+    let renamed = columns.into_iter().zip(names).map(|(mut column, name)| {
+        column.spans.0.retain(|span| *span != PASSED_ON);
+        Column { relation: relation.clone(), name, ..column }
+    });
+    renamed.collect()
 }

@@ -34,7 +34,9 @@ impl Binder<'_> {
         let (own, mut tables) = (self.scopes.len() - 1, Tables(HashSet::new()));
         let _ = walk(query, &mut tables);
         self.scopes[own].inner_tables = Some(tables.0);
-        self.query(query)?;
+        let given = self.query(query)?;
+        self.clashes.note_joined(self.scopes[own].columns.iter().filter(|it| it.relation.is_none()).chain(&given));
+        self.bound_subqueries += 1;
         self.scopes[own].inner_tables = None;
         Ok(())
     }
@@ -118,6 +120,11 @@ impl VisitorMut for Names<'_, '_> {
             && let Some(meaning) = self.binder.unmarked(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)?
         {
             *expr = meaning;
+        }
+        if let (Expr::CompoundIdentifier(path), 0) = (&*expr, self.depth)
+            && let [table, name, ..] = &path[..]
+        {
+            self.binder.note_path(table, name);
         }
         let labels = match &*expr {
             Expr::CompoundFieldAccess { root, access_chain } => {

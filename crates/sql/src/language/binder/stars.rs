@@ -88,6 +88,6 @@ fn star_in<'a>(item: &'a SelectItem, all: &'a [Column]) -> Option<(&'a WildcardA
 }
 
 /// Whether `column` is one of `table`, if that is given.
-fn is_of(column: &Column, table: Option<&str>) -> bool {
+pub(super) fn is_of(column: &Column, table: Option<&str>) -> bool {
     table.is_none() || column.relation.as_ref().map(|own| own.table()) == table
 }
