@@ -7,7 +7,7 @@
 //!
 //! A page has to be put in order anyway, and its [alignment](super::alignment) finds any groups that are the same. So
 //! where the groups are many, that gets all the rows. But strings are costly to copy and hash, so a small cache of recent
-//! keys first spares it their repeats.
+//! keys first spares it their repeats. Several strings are worth even a hash table that outgrows the processor's caches.
 
 use std::hint::select_unpredictable;
 
@@ -50,11 +50,11 @@ impl Groups {
     /// Groups `rows` rows by `keys`, or returns `None` if there turn out to be too many groups.
     pub fn among(keys: &[Column], rows: usize) -> Option<Groups> {
         let (first, others) = keys.split_first()?;
-        let may_cache = keys.iter().any(Column::is_of_strings);
-        let pack = |codes: Codes, key| codes.pack(Codes::of(key, may_cache)?, may_cache);
-        let mut codes = others.iter().try_fold(Codes::of(first, may_cache)?, pack)?;
+        let strings = keys.iter().filter(|key| key.is_of_strings()).count();
+        let pack = |codes: Codes, key| codes.pack(Codes::of(key, strings)?, strings);
+        let mut codes = others.iter().try_fold(Codes::of(first, strings)?, pack)?;
         if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
-            codes = Codes::of_words(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS, may_cache)?;
+            codes = Codes::of_words(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS, strings)?;
         }
         let step = |(_, size), row: usize, _| (row as u32, size + 1);
         let merge = |a: (u32, u32), b: (u32, u32)| (a.0.max(b.0), a.1 + b.1);
@@ -123,7 +123,7 @@ struct Codes {
 }
 
 impl Codes {
-    fn of(key: &Column, may_cache: bool) -> Option<Codes> {
+    fn of(key: &Column, strings: usize) -> Option<Codes> {
         let (least, greatest) = key.bounds();
         let (entries, range) = (&key.words, greatest.abs_diff(least));
         // A dictionary has far fewer entries than there are rows, so hash the entries, however many are distinct.
@@ -137,7 +137,7 @@ impl Codes {
             true => {
                 Codes { codes: simd::mapped(entries, move |word| word.wrapping_sub(least) as u32), span: range + 1 }
             }
-            false => Codes::of_words(entries.iter().map(|&word| word as u64), max_distinct, may_cache)?,
+            false => Codes::of_words(entries.iter().map(|&word| word as u64), max_distinct, strings)?,
         };
         let mut codes = key.for_rows(codes);
         // NULL gets the code after all the others.
@@ -147,29 +147,32 @@ impl Codes {
     }
 
     /// Appends the next key's codes as a further digit. If the result would not fit in 32 bits, the pairs are hashed.
-    fn pack(mut self, next: Codes, may_cache: bool) -> Option<Codes> {
+    fn pack(mut self, next: Codes, strings: usize) -> Option<Codes> {
         let span = self.span * next.span;
         if span > MAX_CODES {
             let pairs = self.codes.iter().zip(&next.codes);
             return Codes::of_words(
                 pairs.map(|(&code, &digit)| u64::from(code) << 32 | u64::from(digit)),
                 MAX_HASHED_GROUPS,
-                may_cache,
+                strings,
             );
         }
         self.codes.iter_mut().zip(&next.codes).for_each(|(code, digit)| *code = *code * next.span as u32 + digit);
         Some(Codes { span, ..self })
     }
 
+    /// The more of the keys are `strings`, the more it is worth spending to find their repeats.
     fn of_words(
         words: impl ExactSizeIterator<Item = u64> + Clone,
         max_distinct: usize,
-        may_cache: bool,
+        strings: usize,
     ) -> Option<Codes> {
-        Codes::by_hashing(words.clone(), max_distinct).or_else(|| {
-            let trial = may_cache.then(|| Codes::by_caching(words.clone().take(CACHE_SLOTS)))?;
-            (3 * trial.span <= 2 * trial.codes.len() as u64).then(|| Codes::by_caching(words))
-        })
+        let cached = || {
+            let trial = (strings > 0).then(|| Codes::by_caching(words.clone().take(CACHE_SLOTS)))?;
+            (3 * trial.span <= 2 * trial.codes.len() as u64).then(|| Codes::by_caching(words.clone()))
+        };
+        let in_large_table = || (strings > 1).then(|| Codes::by_hashing(words.clone(), 2 * words.len() / 3))?;
+        Codes::by_hashing(words.clone(), max_distinct).or_else(cached).or_else(in_large_table)
     }
 
     /// Gives a new code to each word that is not in a direct-mapped cache. A miss replaces the slot, so nothing branches.

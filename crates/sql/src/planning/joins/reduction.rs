@@ -25,6 +25,9 @@ pub(crate) const KEY: &str = "JOIN_KEY";
 /// A table is filtered if that is expected to keep at most this share of its keys.
 pub(crate) const KEPT_SHARE_MAX: f64 = 0.25;
 
+/// Or if it would be shuffled, and the keys are at most this share of those of their own table.
+const STRONG_FILTER_SHARE: f64 = 1.0 / 16.0;
+
 /// It must have this many rows for each that is read to find the keys, which are so read twice.
 const ROWS_PER_ROW_READ: u64 = 3;
 
@@ -71,9 +74,15 @@ fn reduce_side(join: &Join, side: usize, limits: SizeLimits) -> Result<Arc<Logic
         });
         let Some(most_rows) = targets.iter().map(|target| target.rows).max() else { continue };
         let Some((source, source_key, keys)) = fewest_keys(other, other_key, most_rows, limits) else { continue };
-        if keys <= KEPT_SHARE_MAX * Cardinality::of(&own).values_of(key).distinct() {
+        // A calendar has far more days than the facts use, so the number of its keys can mislead. A test of each row costs
+        // little beside a shuffle, so a strong filter is then reason enough.
+        let spares_a_shuffle = || {
+            [&own, other].iter().all(|side| !largest_table(side, limits).1)
+                && keys <= STRONG_FILTER_SHARE * Cardinality::of(&source).values_of(&source_key).domain()
+        };
+        if keys <= KEPT_SHARE_MAX * Cardinality::of(&own).values_of(key).distinct() || spares_a_shuffle() {
             let list = Projection::try_new(vec![source_key.alias(KEY)], Arc::new(source.clone()))?;
-            for target in targets.iter().filter(|it| is_affordable(source, it.rows, limits)) {
+            for target in targets.iter().filter(|it| is_affordable(&source, it.rows, limits)) {
                 own = Arc::new(reduced(Arc::unwrap_or_clone(own), target, LogicalPlan::Projection(list.clone()))?);
             }
         }
@@ -198,12 +207,7 @@ fn streams_through(node: &LogicalPlan, side: usize, limits: SizeLimits) -> bool 
 
 /// The part of `plan` with the fewest keys, among those that have all its values of `key`, and are worth evaluating again
 /// for a table of so many `rows`. Also returns the key there, and how many values it is expected to have.
-fn fewest_keys<'a>(
-    plan: &'a LogicalPlan,
-    key: &Expr,
-    rows: u64,
-    limits: SizeLimits,
-) -> Option<(&'a LogicalPlan, Expr, f64)> {
+fn fewest_keys(plan: &LogicalPlan, key: &Expr, rows: u64, limits: SizeLimits) -> Option<(LogicalPlan, Expr, f64)> {
     let mut inputs = if matches!(plan, LogicalPlan::Union(_)) { Vec::new() } else { inputs_with(plan, key) };
     // If the join drops this side's unmatched rows, the other side has all the values too.
     if let (LogicalPlan::Join(join), &[(side, _)]) = (plan, &inputs[..]) {
@@ -211,12 +215,28 @@ fn fewest_keys<'a>(
         inputs.extend(pair.map(|(_, other)| (1 - side, other.clone())));
     }
     let below = inputs.iter().filter_map(|(side, key)| fewest_keys(plan.inputs()[*side], key, rows, limits));
-    let below = below.min_by(|one, other| one.2.total_cmp(&other.2));
+    let fewer = |one: &(_, _, f64), other: &(_, _, f64)| one.2.total_cmp(&other.2);
+    let below = below.min_by(fewer);
     if !is_affordable(plan, rows, limits) {
-        return below;
+        return below.into_iter().chain(keys_that_match(plan, key, rows, limits)).min_by(fewer);
     }
     let keys = Cardinality::of(plan).values_of(key).distinct();
-    below.filter(|below| below.2 <= keys).or_else(|| Some((plan, key.clone(), keys)))
+    below.filter(|below| below.2 <= keys).or_else(|| Some((plan.clone(), key.clone(), keys)))
+}
+
+/// The same for a key of a join's small side, which keeps only the rows that could match the other side by another key.
+fn keys_that_match(plan: &LogicalPlan, key: &Expr, rows: u64, limits: SizeLimits) -> Option<(LogicalPlan, Expr, f64)> {
+    let (LogicalPlan::Join(join), &[(side, _)]) = (plan, &inputs_with(plan, key)[..]) else { return None };
+    let (small, large, pairs) = (plan.inputs()[side], plan.inputs()[1 - side], reducible_keys(join, side));
+    let &(own, other) = pairs.first()?;
+    if pairs.iter().any(|(own, _)| *own == key) || !is_affordable(small, rows, limits) {
+        return None;
+    }
+    let (source, source_key, _) = fewest_keys(large, other, rows, limits)?;
+    let list = Projection::try_new(vec![source_key.alias(KEY)], Arc::new(source)).ok()?;
+    let matching = reduced_along(small.clone(), &[], own, LogicalPlan::Projection(list)).ok()?;
+    let keys = Cardinality::of(&matching).values_of(key).distinct();
+    is_affordable(&matching, rows, limits).then(|| (matching, key.clone(), keys))
 }
 
 /// Whether `source` may be evaluated again, and costs little beside a table of so many `rows`.

@@ -37,6 +37,8 @@ struct Piece {
     is_small: bool,
     /// Whether a join in it may give far more rows than its sides have.
     may_explode: bool,
+    /// How many copies of each row its many-to-many joins may have made, unseen by the estimates of distinct values.
+    copies: f64,
     /// Its joins that no estimate is trusted to make cheap, such as those with no keys, and then its cost.
     cost: (u32, f64),
 }
@@ -68,6 +70,7 @@ pub(super) fn cheaper_order(graph: &JoinGraph, written: &Tree, limits: SizeLimit
             largest_table_rows,
             is_small,
             may_explode: false,
+            copies: 1.0,
             cost: (0, 0.0),
         }
     };
@@ -166,10 +169,15 @@ impl Search<'_> {
         };
         let keys = self.classes.iter().filter_map(|class| Some([values_in(class, probe)?, values_in(class, build)?]));
         let keys = Vec::from_iter(keys);
+        let fewer_rows = probe.unfiltered_rows.min(build.unfiltered_rows);
+        // A filter on the year keeps whole weeks. So a calendar that is joined to itself by week has each day seven times,
+        // where independence would give it seven times as many days.
+        let domains = keys.iter().map(|[one, other]| one.domain().max(other.domain())).reduce(|all, it| all * it);
+        let copies = domains.filter(|_| probe.is_small && build.is_small).map_or(1.0, |it| (fewer_rows / it).max(1.0));
         let matches = match attachment {
             Some((_, needs)) if needs & !probe.relations != 0 => return None,
             Some(_) => self.growth[build.relations.trailing_zeros() as usize],
-            None => build.rows * share_of_pairs(&keys, probe.unfiltered_rows.min(build.unfiltered_rows)),
+            None => build.copies * build.rows * share_of_pairs(&keys, fewer_rows),
         };
         let (pairs, conditions) = (probe.rows * matches, self.graph.conditions_between(one.relations, other.relations));
         // An attachment costs the same to build in any order, and would only hide the differences.
@@ -191,6 +199,7 @@ impl Search<'_> {
             unfiltered_rows: one.unfiltered_rows.max(other.unfiltered_rows),
             largest_table_rows: one.largest_table_rows.max(other.largest_table_rows),
             may_explode: probe.may_explode || build.may_explode || multiplies,
+            copies: probe.copies * copies,
             is_small: one.is_small && other.is_small,
             cost: (
                 one.cost.0 + other.cost.0 + u32::from(is_doubtful || build.may_explode),
