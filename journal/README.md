@@ -196,6 +196,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 361 [Threads that help](361-threads-that-help.md)
 - 362 [Windows and sorts](362-windows-and-sorts.md)
 - 363 [Limiting the planner by work](363-limiting-the-planner-by-work.md)
+- 440 [One planner](440-one-planner.md)
+- 441 [Binding once](441-binding-once.md)
 
 ## Tests and audits
 

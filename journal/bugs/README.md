@@ -6,8 +6,8 @@
 | Wrong answers | 199 | 0 |
 | Crashes and hangs | 51 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 118 | 21 |
-| **All** | 427 | 22 |
+| Other broken promises | 119 | 20 |
+| **All** | 428 | 21 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -458,7 +458,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
 | [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | fixed | new |
 | [A partitioned window function runs out of memory on a table of just under 4 million rows](sql-window-over-a-middling-table-is-held-whole.md) | fixed | new |
-| [A partitioned window function over under 4 million estimated groups can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | **open** | new |
+| [A partitioned window function over under 4 million estimated groups can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | fixed | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
 | [While a symbolic link to the shared folder is away, a query of a stream's table fails](store-absent-link-fails-a-streams-query.md) | fixed | new |
 | [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |

@@ -1,6 +1,6 @@
 # A partitioned window function over under 4 million estimated groups can run out of memory
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the developer of [the fix for the sampled table](sql-window-over-a-middling-table-is-held-whole.md)
@@ -11,8 +11,7 @@ over as many rows in an `IN` subquery. A lower `--small-rows` avoids it.
 
 **Cause.** Up to 4 million groups, or rows of a table that is not the sampled one, are left to one node, where a window cannot spill.
 
-**Tried.** Two of its three forms are mended. A second table's rows are sorted in parts, and groups that are not estimated go to stages at
-the sampled table's lower limit. That limit would cost estimated groups their intervals, even on nodes that have room, since a plan does not
-depend on the cluster. The better cure is to stream the coordinator's operators, which now hold each one's whole input and output.
+**Fix.** A second table's rows are sorted in parts, and groups go to stages at the sampled table's lower limit. Estimated groups
+[keep their intervals](../440-one-planner.md#a-window-over-estimated-groups) by a path beside those stages.
 
-**Cost.** None.
+**Cost.** Such a query has a reducer for each thread, and no census. Its estimates are withheld once they would take an eighth of a node.

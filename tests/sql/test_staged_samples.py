@@ -70,6 +70,8 @@ STAGED = [
        JOIN payers ON payer = kg WHERE id > 400""",
     f"""SELECT tier, {TOTALS}
         FROM (SELECT * FROM old UNION ALL SELECT * FROM t) u JOIN payers USING (payer) GROUP BY tier""",
+    # Stages rank the groups for the exact answer, and the coordinator ranks them for estimates.
+    f"SELECT payer, {TOTALS} FROM t GROUP BY payer QUALIFY rank() OVER (PARTITION BY payer % 7 ORDER BY payer) < 3",
 ]
 
 
@@ -100,6 +102,11 @@ CASES = {
     "many sums in one cell": (
         f"SELECT depot AS k, count(*) AS n, {' + '.join(MANY_SUMS)} AS total FROM {SLOW} GROUP BY k",
         {},
+    ),
+    "a window over many groups": (
+        f"""SELECT CASE WHEN id % 20 = 0 THEN 8 + payer ELSE depot END AS k, {MEASURES} FROM {SLOW} GROUP BY k
+            QUALIFY row_number() OVER (PARTITION BY k % 8 ORDER BY k) = 1""",
+        IN_STAGES,
     ),
     # Two depots are only in `old`.
     "an aggregate of a union": (

@@ -6,15 +6,11 @@ import duckdb
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.events import Event
 
 ROWS, KEYS = 2_400_000, 40_000
 THIRDS = "SELECT id FROM {} QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) = 3"
-HELD_WHOLE = known_bug(
-    "sql-window-over-groups-or-a-second-table-is-held-whole", raises=AssertionError, match="ran out of memory"
-)
 
 
 def last_event(folder: Path, sql: str) -> Event:
@@ -39,7 +35,6 @@ def test_a_partitioned_window_over_a_middling_table_does_not_run_out_of_memory(t
     assert last.get("rows") == [{"n": KEYS, "least": 2 * KEYS, "most": 3 * KEYS - 1}], last
 
 
-@HELD_WHOLE
 def test_a_partitioned_window_over_estimated_groups_does_not_run_out_of_memory(tmp_path):
     last = last_event(tmp_path, THIRDS.format("(SELECT id, sum(k) AS k FROM t GROUP BY id)") + " ORDER BY id LIMIT 1")
     assert last.get("rows") == [{"id": 2 * KEYS}], last

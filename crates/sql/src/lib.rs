@@ -35,9 +35,9 @@
 //! | `language` | From text to an optimised logical plan, with DuckDB's semantics |
 //! | `statement` | `CREATE`, `DROP`, `SHOW` and the other statements that are not queries |
 //! | `analysis` | Which table is sampled, what runs where, and what can be estimated |
-//! | `execution` | The map, reduce and finish phases of a single-stage query |
-//! | `planning` | The single-stage planner: blocks, maps and reducers |
-//! | `staged` | The multi-stage planner and its stages |
+//! | `physical` | The physical plan: maps, any stages, and a final step |
+//! | `execution` | The map, reduce and finish phases, and the stages between them |
+//! | `planning` | From the logical plan to the physical and the stored one |
 //! | `continuous` | Queries over `TUMBLE` and `HOP` |
 //! | `receipt` | The blocks of each chunk, for clients that check early answers |
 //! | `bad_records` | The count of the records that were skipped in tables that are read whole |
@@ -51,10 +51,10 @@ mod execution;
 mod explain;
 mod language;
 mod operators;
+mod physical;
 mod planning;
 mod receipt;
 mod semantics;
-mod staged;
 mod statement;
 #[cfg(test)]
 mod tests;
@@ -72,8 +72,6 @@ use firstlight_compute::{Program, Result, ResultSpill};
 use firstlight_model::{Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
-use self::analysis::joined_aggregates::with_merged_aggregates;
-use self::analysis::sample_key::{counts_keys, grouped_by_key_first, on_key_samples};
 pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
@@ -84,7 +82,7 @@ pub use self::language::{
 use self::language::{Environment, Query, Syntax};
 use self::operators::ScanPath;
 use self::planning::constants::Constants;
-use self::planning::{joins, sizing, within_keys};
+use self::planning::{forms, sizing};
 pub use self::receipt::plan_receipt;
 pub use self::statement::{CatalogStatement, InnerQuery};
 
@@ -152,78 +150,16 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
     planned.map_err(|error| error.pointing_into(&request.sql))
 }
 
-/// Like [`with_best_sample`], after putting into a batch query the values that can be read for it now.
+/// Makes the stored plan, after putting into a batch query the values that can be read for it now. Also returns that query.
 fn with_constants(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
     let (query, constants) =
         if request.skip_constants { (query, Constants::default()) } else { Constants::find(query)? };
-    let (query, mut plan) = with_best_sample(request, query, tables)?;
+    let (query, mut plan) = match query.window_call.clone() {
+        Some(call) => continuous::plan(request, &query, tables, &call).map(|plan| (query, plan))?,
+        None => forms::with_best_sample(request, query, tables)?,
+    };
     constants.store_in(&mut plan, tables);
     Ok((query, plan))
-}
-
-/// Plans a query on the sample of one of its tables' ids if only that can estimate it, and otherwise on the main samples.
-/// Also returns the query, over the tables that the plan pins.
-fn with_best_sample(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
-    if query.window_call.is_none() && !request.options.blocking {
-        if let Some(merged) = with_merged_aggregates(&query, &request.options)
-            && let (merged, mut plan) = with_best_sample(request, merged, tables)?
-            && plan.scan.has_sample()
-            && plan.stage_graph.is_empty()
-        {
-            plan.planner.merges_aggregates = true;
-            return Ok((merged, plan));
-        }
-        if let Some(plan) = within_keys::plan(request, &query, tables)? {
-            return Ok((query, plan));
-        }
-        for (by_key, tables) in on_key_samples(&query, tables)? {
-            if let Some(plan) = within_keys::plan(request, &by_key, &tables)? {
-                return Ok((by_key, plan));
-            }
-            if counts_keys(&by_key)? && !counts_keys(&query)? {
-                let plan = plan_of(request, &by_key, &tables)?;
-                if plan.scan.has_sample() && plan.stage_graph.is_empty() {
-                    return Ok((by_key, plan));
-                }
-            }
-        }
-    }
-    plan_of(request, &query, tables).map(|plan| (query, plan))
-}
-
-/// Chooses among the three kinds of plan: continuous, multi-stage and single-stage.
-fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<Plan> {
-    if let Some(call) = &query.window_call {
-        return continuous::plan(request, query, tables, call);
-    }
-    if let Some(united) = staged::with_united_aggregates(query, &request.options)? {
-        return staged::plan(request, &joins::optimised(united, &request.options)?, tables);
-    }
-    let query = &joins::optimised(query.clone().with_largest_total_as_input()?, &request.options)?;
-    if !staged::is_needed(&query.plan, &request.options)? {
-        return sizing::plan(request, query, tables);
-    }
-    match grouped_by_key_first(query)? {
-        Some(by_key) if !staged::is_needed(&by_key.plan, &request.options)? => {
-            let mut plan = sizing::plan(request, &by_key, tables)?;
-            plan.planner.has_long_lists = true;
-            Ok(plan)
-        }
-        _ => staged::plan(request, query, tables),
-    }
-}
-
-/// The form of a query that [`plan_of`] made `plan` for. Lists of values that are too long need stages, so a plan that has
-/// such lists and no stages can only be of the form that groups by the sample's key first.
-fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
-    let merged = plan.planner.merges_aggregates.then(|| with_merged_aggregates(&query, &plan.options));
-    let query = merged.flatten().unwrap_or(query);
-    if let Some(united) = staged::with_united_aggregates(&query, &plan.options)? {
-        return joins::optimised(united, &plan.options);
-    }
-    let query = joins::optimised(query.with_largest_total_as_input()?, &plan.options)?;
-    let is_by_key = plan.planner.has_long_lists && plan.stage_graph.is_empty();
-    Ok(if is_by_key { grouped_by_key_first(&query)?.unwrap_or(query) } else { query })
 }
 
 /// Starts the plan of a user's program, which reads all of `table`, with the table's kept sample. The rules are those
@@ -246,12 +182,12 @@ pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> P
 /// Compiles a stored plan into its program. `tables` must hold the tables that the plan pins, at the pinned versions.
 pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
-    let load = if plan.stage_graph.is_empty() { program::load } else { staged::load };
     Query::of_job(sql, tables, plan)
         .and_then(|query| Constants::restore(query, plan))
         .and_then(|query| match plan.planner.is_within_keys {
             true => execution::within_keys::load(query, plan),
-            false => load(as_planned(query, plan)?, plan, result_spill),
+            false => forms::restore(query, plan)
+                .and_then(|(query, physical)| program::load(query, physical, plan, result_spill)),
         })
         .map_err(|error| error.pointing_into(sql))
 }
@@ -269,10 +205,10 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
             let (query, plan) = with_constants(request, query, tables)?;
             if plan.planner.is_within_keys {
                 explain::describe_within_keys(&query, &plan)
-            } else if plan.stage_graph.is_empty() {
-                explain::describe(&as_planned(query, &plan)?, &plan)
+            } else if let Some(call) = &query.window_call {
+                explain::describe_continuous(&query, &plan, call)
             } else {
-                explain::staged::describe(&as_planned(query, &plan)?, &plan)
+                forms::restore(query, &plan).and_then(|(query, physical)| explain::describe(&query, &physical, &plan))
             }
         })
         .map_err(|error| error.pointing_into(&request.sql))

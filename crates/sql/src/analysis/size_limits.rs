@@ -45,7 +45,7 @@ impl SizeLimits {
 
     /// The most rows of this `schema` over which one node can run a window function.
     pub(crate) fn rows_in_a_window(self, schema: &DFSchema) -> u64 {
-        self.0.unwrap_or(WINDOW_BYTES / (WINDOW_ROW_COPIES * row_bytes(schema) + WINDOW_ROW_BYTES))
+        self.0.unwrap_or(WINDOW_BYTES / window_row_bytes(schema))
     }
 
     /// Whether a single-stage plan can broadcast this table. Only blocks that survive pruning count, and rows that are
@@ -56,4 +56,9 @@ impl SizeLimits {
         let is_held = !barriers.next().is_some_and(Operator::is_aggregate);
         rows <= self.rows_in_stages() && !(is_held && rows * row_bytes(&path.schema) > SMALL_BYTES)
     }
+}
+
+/// The memory that a window function takes for each row of this `schema`, if it holds them all.
+pub(crate) fn window_row_bytes(schema: &DFSchema) -> u64 {
+    WINDOW_ROW_COPIES * row_bytes(schema) + WINDOW_ROW_BYTES
 }

@@ -77,9 +77,9 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, call: &Win
     plan.whole.iter_mut().for_each(|table| table.sample.clear());
     plan.planner.reaches_across_windows = !AcrossWindows::of(&split.on_coordinator)?.is_empty();
     // Compile the program once, so that a query that cannot run is refused now rather than at its first record.
-    sample::within_time_limit(|| WindowProgram::new(query, &plan, call.windowing))?;
+    sample::within_work_limit(|| WindowProgram::new(query, &plan, call.windowing))?;
     if !call.mentions_empty_windows && EmptyWindow::filters_a_total(&split.path, first_bound(&split)) {
-        sample::within_time_limit(|| refuse_alert_on_silence(query, &plan, call.windowing))?;
+        sample::within_work_limit(|| refuse_alert_on_silence(query, &plan, call.windowing))?;
     }
     Ok(plan)
 }

@@ -95,7 +95,7 @@ impl AnswerBuilder {
     /// A builder that never scales or spills, as continuous queries need.
     pub(crate) fn unscaled(split: &PlanSplit, plan: &Plan, columns: Vec<Column>) -> Result<AnswerBuilder> {
         Ok(AnswerBuilder {
-            reducer: Reducer::new(split, plan.reducers)?,
+            reducer: Reducer::new(split, plan)?,
             finisher: Finisher::new(split)?,
             large_result: None,
             analysis: IntervalAnalysis::new(split, &columns)?,

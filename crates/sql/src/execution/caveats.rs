@@ -6,10 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::{RecordBatch, new_null_array};
 use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
+use firstlight_model::Plan;
 use firstlight_model::api::Column;
 
 use crate::analysis::scaling::{EarlyValue, Scaling};
 use crate::error::Result;
+use crate::physical::PhysicalPlan;
 
 const NOT_SCALED: &str = "This is computed over the rows read so far, and is not scaled up.";
 const MIXED_VALUE: &str = "It would mix a total of the whole input with a value of the part read so far. \
@@ -29,6 +31,10 @@ pub(crate) struct Caveats {
 }
 
 impl Caveats {
+    pub(crate) fn of(physical: &PhysicalPlan, plan: &Plan, columns: &[Column]) -> Result<Caveats> {
+        Ok(physical.scaling(plan)?.map(|scaling| Caveats::new(&scaling, columns)).unwrap_or_default())
+    }
+
     pub(crate) fn new(scaling: &Scaling, columns: &[Column]) -> Caveats {
         let Scaling { has_mixed_rows, has_mixed_order, .. } = *scaling;
         let mut caveats = Caveats { withholds_rows: has_mixed_rows, has_mixed_order, ..Caveats::default() };

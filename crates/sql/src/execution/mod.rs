@@ -1,5 +1,5 @@
-//! Runs a single-stage query. [`program`] ties the three phases together, and is the place to start reading.
-//! [`answers`] drives the last two, for multi-stage and continuous queries too.
+//! Runs a physical plan. [`program`] ties the three phases together, and is the place to start reading. [`answers`] drives
+//! the last two, for continuous queries too. Any [`stages`] run between the first and the second.
 //!
 //! ```text
 //! map      block -> scan_reader -> mapper -> page
@@ -28,6 +28,7 @@ pub(crate) mod replication;
 pub(crate) mod sample_reader;
 pub(crate) mod sampled_scan;
 pub(crate) mod scan_reader;
+mod stages;
 pub(crate) mod thinning;
 pub(crate) mod top_k;
 mod undecided;

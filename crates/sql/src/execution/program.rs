@@ -1,4 +1,4 @@
-//! The [`Program`] of a single-stage query: what a node calls to map a chunk, reduce a partition and finish an answer.
+//! The [`Program`] of a batch query: what a node calls to map a chunk, reduce a partition and finish an answer.
 
 use std::sync::Arc;
 
@@ -18,29 +18,31 @@ use super::caveats::Caveats;
 use super::finisher::AnswerRows;
 use super::mapper::Mapper;
 use super::output::{Destination, destination, exact};
+use super::stages;
 use super::whole_keys::WholeKeys;
-use crate::analysis::scaling::Scaling;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::language::Query;
 use crate::operators::local;
+use crate::physical::{FinalStep, PhysicalPlan};
 
 /// Compiles a query's program. This evaluates its scalar subqueries and reads its broadcast tables.
-pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
-    let schema = query.answer_schema();
+pub(crate) fn load(
+    query: Query,
+    physical: PhysicalPlan,
+    plan: &Plan,
+    result_spill: &ResultSpill,
+) -> Result<Arc<dyn Program>> {
+    let (schema, caveats) = (query.answer_schema(), Caveats::of(&physical, plan, &query.columns)?);
+    if !plan.stage_graph.is_empty() {
+        return stages::program::load(query, physical, caveats, plan, result_spill);
+    }
     let columns = query.columns;
-    if plan.sampled.is_none() {
+    if let FinalStep::Local = physical.final_step {
         return Ok(Arc::new(LocalProgram { schema, columns, destination: destination(plan), plan: query.plan }));
     }
-    let split_of = |logical_plan: &LogicalPlan| {
-        PlanSplit::of(logical_plan).ok_or_else(|| {
-            Failure::Permanent(
-                "This node plans the query differently from the one that took it; run one version everywhere".into(),
-            )
-        })
-    };
-    let caveats = Caveats::new(&Scaling::of(&split_of(&query.plan)?, plan)?, &columns);
-    let split = split_of(&local::evaluate_subqueries(query.plan)?)?;
+    let split = PlanSplit::of(&local::evaluate_subqueries(query.plan)?)
+        .ok_or_else(|| Failure::Permanent("the maps have no table; please report this bug".into()))?;
     let mapper = Mapper::new(&split, plan)?;
     Ok(Arc::new(SampledProgram {
         schema,

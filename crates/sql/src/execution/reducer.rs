@@ -8,16 +8,19 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{sort_to_indices, take};
 use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
+use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::runs::used_bytes;
 use firstlight_compute::{Page, Pages, budget};
 use firstlight_estimator::CutSample;
+use firstlight_model::Plan;
 
 use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::top_k::{ROWS_IN_AN_ESTIMATE, TopK, TopKBuffer};
 use super::undecided::{Judge, LargestGroups};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::membership::Membership;
+use crate::analysis::size_limits::window_row_bytes;
 use crate::analysis::split::PlanSplit;
 use crate::error::{Error, Result};
 use crate::operators::limits::{MAX_BYTES, too_many_rows};
@@ -29,6 +32,8 @@ const NODE_PARTS_FOR_REGROUPED: u32 = 4;
 const UNEVEN_PARTITIONS_MAX: u32 = 32;
 /// The rows that an early answer skips may take one of this many parts.
 const NODE_PARTS_FOR_SKIPPED: u32 = 16;
+/// So may its window function.
+const NODE_PARTS_FOR_A_WINDOW: u64 = 8;
 
 /// The reduce task's part of a single-stage query.
 pub(crate) struct Reducer {
@@ -39,19 +44,24 @@ pub(crate) struct Reducer {
     /// Present if estimates decide which groups are shown.
     pub membership: Option<Membership>,
     reducers: u32,
+    /// What each row takes in the coordinator's window function, if the planner has not made sure that they all fit.
+    window_row_bytes: Option<u64>,
     /// The most that one partial result may hold. The coordinator holds all of them at once, so each gets twice its
     /// even part of [`MAX_BYTES`], which allows for skew.
     max_bytes: usize,
 }
 
 impl Reducer {
-    pub(crate) fn new(split: &PlanSplit, reducers: u32) -> Result<Reducer> {
+    pub(crate) fn new(split: &PlanSplit, plan: &Plan) -> Result<Reducer> {
+        let has_window = split.on_coordinator.iter().any(|operator| matches!(operator.plan, LogicalPlan::Window(_)));
+        let (reducers, has_stages) = (plan.reducers, !plan.stage_graph.is_empty());
         Ok(Reducer {
             pipeline: Pipeline::new(&split.on_reducers)?,
             regrouping: split.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
             top_k: TopK::new(split)?,
             membership: Membership::of(split),
             reducers,
+            window_row_bytes: (has_window && has_stages).then(|| window_row_bytes(split.reduced_schema())),
             max_bytes: (MAX_BYTES / reducers as usize * 2).clamp(MAX_BYTES / 32, MAX_BYTES),
         })
     }
@@ -69,7 +79,7 @@ impl Reducer {
             self.check_size(best.held_bytes)?;
             self.check_regrouped(&regrouped)?;
             if !exact {
-                self.check_skipped(&best)?;
+                self.check_early_rows(&best)?;
             }
         }
         let plain = match &self.regrouping {
@@ -104,7 +114,7 @@ impl Reducer {
             let passed =
                 self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, &mut best)?;
             self.check_size(best.held_bytes)?;
-            self.check_skipped(&best)?;
+            self.check_early_rows(&best)?;
             if let Some((membership, largest)) = &mut largest {
                 largest.offer(&page, |row| !passed[row] || membership.ranking.is_some())?;
             }
@@ -167,9 +177,14 @@ impl Reducer {
         budget::node_limit_bytes().map_or(u64::MAX, |bytes| bytes / u64::from(shares))
     }
 
-    /// Withholds an early answer whose large `OFFSET` could run the coordinator out of memory, which would fail the job. Only
-    /// the exact answer can spill the rows that it skips.
-    fn check_skipped(&self, best: &TopKBuffer<'_>) -> Result<()> {
+    /// Withholds an early answer whose large `OFFSET` or window function could run the coordinator out of memory, which
+    /// would fail the job. Only the exact answer can spill those rows.
+    fn check_early_rows(&self, best: &TopKBuffer<'_>) -> Result<()> {
+        if let Some((row_bytes, node_bytes)) = self.window_row_bytes.zip(budget::node_limit_bytes())
+            && best.offered as u64 * u64::from(self.reducers) * row_bytes > node_bytes / NODE_PARTS_FOR_A_WINDOW
+        {
+            return Err(Error::refusal("The window function has too many rows for an early answer"));
+        }
         let skips_most = self.top_k.length(false).min(best.offered) > 2 * ROWS_IN_AN_ESTIMATE;
         if self.top_k.keeps_order() && skips_most && best.held_bytes as u64 > self.share_of_node(NODE_PARTS_FOR_SKIPPED)
         {

@@ -1,14 +1,13 @@
-//! `EXPLAIN`: describes which operators run where, and what early answers will offer. [`staged`] does so for
-//! multi-stage plans.
+//! `EXPLAIN`: describes which operators run where, and what early answers will offer.
 
-pub(crate) mod staged;
+mod steps;
 
 use std::collections::BTreeMap;
 
-use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::api::Column;
 use firstlight_model::{Plan, Scan};
 
+use self::steps::{describe_operator, indented, name, of_branch, of_output_mode};
 use crate::analysis::derived::{DerivedColumns, is_scaled_roll_up};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::sample_key::KeyUse;
@@ -16,61 +15,118 @@ use crate::analysis::scaling::Scaling;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::analysis::within_keys::WithinKeys;
 use crate::continuous;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::execution::caveats::Caveats;
-use crate::language::Query;
-use crate::operators::{Operator, ScanPath};
+use crate::language::{Query, WindowCall};
+use crate::operators::ScanPath;
+use crate::physical::{Cuts, FinalStep, PhysicalPlan, Reduction, RowOrder, RowOutput};
 
-/// Describes a single-stage or continuous plan.
-pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
-    let broadcast: Vec<&str> = plan.whole.iter().map(|table| table.name.as_str()).collect();
-    let mut lines = Vec::new();
-    if let Some(call) = &query.window_call {
-        let split = continuous::split_of(&query.plan)?;
-        lines.push(format!("Continuous: this runs over each window of {}, with a map for each partition", call.stream));
-        lines.extend(broadcast.iter().map(|table| format!("Read whole by every node, as it is now: {table}")));
-        lines.extend(split.path.operators.iter().flat_map(describe_operator));
-        return Ok(lines.join("\n"));
+/// Describes a batch query's plan.
+pub(crate) fn describe(query: &Query, physical: &PhysicalPlan, plan: &Plan) -> Result<String> {
+    let (mut lines, caveats) = (tables_read(query, physical, plan)?, Caveats::of(physical, plan, &query.columns)?);
+    if let Some((branch, output_mode)) = &physical.map {
+        lines.push(format!("\nMaps ({})", plan.scan.own_maps()));
+        lines.extend(of_branch(branch).into_iter().chain([of_output_mode(output_mode)]));
     }
-    let Some(split) = PlanSplit::of(&query.plan) else {
-        lines.push("No table is sampled, so there are no early answers. The coordinator runs all of this:".to_owned());
-        lines.extend(indented(&query.plan, 2));
-        return Ok(lines.join("\n"));
-    };
+    for (stage_plan, stage) in physical.stages.iter().zip(0..) {
+        let when = match stage_plan.cuts {
+            _ if plan.stage_graph.is_constant(stage) => "once",
+            Cuts::All => "at each cut",
+            Cuts::Early => "for estimates",
+            Cuts::Last => "for the exact answer",
+        };
+        lines.push(format!("\nStage {stage} ({} partitions, {when})", plan.reducers));
+        lines.extend(stage_plan.relayed.iter().map(|input| format!("  Pass on {}", name(input))));
+        lines.extend(stage_plan.branches.iter().flat_map(of_branch).chain([of_output_mode(&stage_plan.output_mode)]));
+    }
+    match &physical.final_step {
+        FinalStep::Reduce(reduction) => lines.extend(of_reduction(reduction, physical, query, &caveats, plan)?),
+        FinalStep::Rows(row_output) => lines.extend(of_rows(row_output, &caveats, plan)),
+        FinalStep::Local => {
+            lines =
+                vec!["No table is sampled, so there are no early answers. The coordinator runs all of this:".into()];
+            lines.extend(indented(&query.plan, 2));
+        }
+    }
+    Ok(lines.join("\n"))
+}
 
-    let (path, scan) = (&split.path, &plan.scan);
+fn tables_read(query: &Query, physical: &PhysicalPlan, plan: &Plan) -> Result<Vec<String>> {
+    let Some(path) = &physical.sampled else { return Ok(vec!["No table is sampled".to_owned()]) };
+    if let Some(scan) = physical.union_scan() {
+        let names = Vec::from_iter(scan.paths.iter().map(|path| path.name.as_str())).join(", ");
+        let (first, blocks) = (plan.scan.sample_len(), scan.block_count());
+        let after = if first > 0 { format!(", after {first} for their samples") } else { String::new() };
+        return Ok(vec![format!("Sampled: {names}, {} of their {blocks} blocks{after}", plan.scan.len() - first)]);
+    }
     let unit = if path.is_weighed_in_rows() { "rows" } else { "bytes" };
-    lines.push(format!("Sampled: {} ({} {unit})", blocks_read(path, scan), plan.weight));
+    let mut lines = vec![format!("Sampled: {} ({} {unit})", blocks_read(path, &plan.scan), plan.weight)];
+    // Stages say for themselves what they read.
+    let others = plan.whole.iter().filter(|_| plan.stage_graph.is_empty()).map(|table| table.name.as_str());
     let whole = broadcast_paths(&query.plan, Some(path))?;
     let (broadcast, looked_up): (Vec<&str>, Vec<&str>) =
-        broadcast.iter().partition(|&&name| plan.constants.is_empty() || whole.iter().any(|path| path.name == name));
+        others.partition(|&name| plan.constants.is_empty() || whole.iter().any(|path| path.name == name));
     for (how, tables) in [("whole by every node", broadcast), ("by the planner, for a subquery's value", looked_up)] {
         lines.extend((!tables.is_empty()).then(|| format!("Read {how}: {}", tables.join(", "))));
     }
+    Ok(lines)
+}
 
-    let read: Vec<&str> = path.schema.fields().iter().map(|field| field.name().as_str()).collect();
-    lines.push(format!("\nMaps ({})", scan.own_maps()));
-    lines.push(format!("  Read: {}", if read.is_empty() { "no columns".to_owned() } else { read.join(", ") }));
-    let mapped = path.row_wise().len() + usize::from(split.grouping.is_some());
-    let reduced = path.operators.len() - split.on_coordinator.len();
-    lines.extend(path.operators[..mapped].iter().flat_map(describe_operator));
-    lines.push(format!("\nReducers ({})\n  Merge the maps' output", plan.reducers));
-    lines.extend(path.operators[mapped..reduced].iter().flat_map(describe_operator));
-    lines.push("\nCoordinator\n  Merge the reducers' output".to_owned());
-    lines.extend(split.on_coordinator.iter().flat_map(describe_operator));
-
+fn of_reduction(
+    reduction: &Reduction,
+    physical: &PhysicalPlan,
+    query: &Query,
+    caveats: &Caveats,
+    plan: &Plan,
+) -> Result<Vec<String>> {
+    let (split, mut lines, mut nested) = (reduction.split()?, Vec::new(), None);
+    if reduction.has_stage {
+        let (stage, state) = (physical.stages.len(), name(&reduction.state));
+        lines.push(format!("\nStage {stage} and the coordinator\n  Merge the groups of {state}"));
+        lines.extend(reduction.above.iter().flat_map(describe_operator));
+    } else {
+        let on_reducers = &reduction.above[..reduction.above.len() - split.on_coordinator.len()];
+        lines.push(format!("\nReducers ({})\n  Merge the maps' output", plan.reducers));
+        lines.extend(on_reducers.iter().flat_map(describe_operator));
+        lines.push("\nCoordinator\n  Merge the reducers' output".to_owned());
+        lines.extend(split.on_coordinator.iter().flat_map(describe_operator));
+        nested = KeyUse::of(&split).filter(|_| plan.scan.has_sample()).and_then(|key_use| key_use.nested);
+    }
     lines.push("\nEarly answers".to_owned());
-    let nested = KeyUse::of(&split).filter(|_| scan.has_sample()).and_then(|key_use| key_use.nested);
-    let estimated = nested.as_ref().map_or(&split, |nested| &nested.outer);
-    let caveats = Caveats::new(&Scaling::of(&split, plan)?, &query.columns);
-    lines.extend(early_answers(estimated, &query.columns, &caveats, plan)?);
+    lines.extend(early_answers(nested.as_ref().map_or(&split, |it| &it.outer), &query.columns, caveats, plan)?);
+    Ok(lines)
+}
+
+fn of_rows(row_output: &RowOutput, caveats: &Caveats, plan: &Plan) -> Vec<String> {
+    let mut lines = vec![match row_output.row_order {
+        RowOrder::Ranged => "\nEach partition writes its rows".to_owned(),
+        RowOrder::Unordered | RowOrder::SinglePartition => "\nCoordinator\n  Merge the last stage's output".to_owned(),
+    }];
+    lines.extend(row_output.operators.iter().flat_map(describe_operator));
+    let has_early_answers = plan.sampled.is_some() && !plan.options.blocking;
+    let early = match (has_early_answers, row_output.is_estimated) {
+        (true, true) if plan.planner.has_long_lists => "Estimates with intervals, from the lowest levels of the sample",
+        (true, true) => "Estimates with intervals, while the coordinator has room for the groups",
+        (true, false) => "The result so far, not scaled up",
+        (false, _) => "None",
+    };
+    lines.push(format!("\nEarly answers\n  {early}"));
+    lines.extend(missing_intervals(Default::default(), caveats).filter(|_| has_early_answers));
+    lines
+}
+
+pub(crate) fn describe_continuous(query: &Query, plan: &Plan, call: &WindowCall) -> Result<String> {
+    let mut lines =
+        vec![format!("Continuous: this runs over each window of {}, with a map for each partition", call.stream)];
+    lines.extend(plan.whole.iter().map(|table| format!("Read whole by every node, as it is now: {}", table.name)));
+    lines.extend(continuous::split_of(&query.plan)?.path.operators.iter().flat_map(describe_operator));
     Ok(lines.join("\n"))
 }
 
 /// Describes a plan whose reducers run its self-joins and windows key by key.
 pub(crate) fn describe_within_keys(query: &Query, plan: &Plan) -> Result<String> {
     let Some(WithinKeys { scan, outer, aggregate, .. }) = WithinKeys::of(&query.plan)? else {
-        return describe(query, plan);
+        return Err(Error::refusal("this query cannot run key by key; please report this bug"));
     };
     let mut lines = vec![format!("Sampled: {}", blocks_read(&scan, &plan.scan))];
     lines.push(format!("\nMaps ({})\n  Shuffle the rows by their key", plan.scan.own_maps()));
@@ -128,19 +184,4 @@ fn blocks_read(path: &ScanPath, scan: &Scan) -> String {
         0 => format!("{name}, {own_blocks} of its {blocks} blocks"),
         first => format!("{name}, {own_blocks} of its {blocks} blocks, after {first} for its sample{by}"),
     }
-}
-
-/// One line for an operator, followed by the plans of its broadcast inputs.
-fn describe_operator(operator: &Operator) -> Vec<String> {
-    if matches!(operator.plan, LogicalPlan::SubqueryAlias(_)) {
-        return Vec::new();
-    }
-    [format!("  {}", operator.plan.display())]
-        .into_iter()
-        .chain(operator.other_inputs().into_iter().flat_map(|input| indented(input, 6)))
-        .collect()
-}
-
-fn indented(plan: &LogicalPlan, spaces: usize) -> Vec<String> {
-    plan.display_indent().to_string().lines().map(|line| format!("{:spaces$}{line}", "")).collect()
 }

@@ -104,6 +104,12 @@ pub(super) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result
     Ok(node.map_children(|own| Ok(Transformed::yes(inputs.next().unwrap_or(own))))?.data)
 }
 
+/// Whether one of the node's own expressions has a scalar subquery.
+pub(super) fn has_subquery(node: &LogicalPlan) -> bool {
+    let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_)));
+    node.expressions().iter().any(|expr| expr.exists(is_subquery).unwrap_or(true))
+}
+
 /// A node of a plan, as seen from one of its inputs.
 #[derive(Clone, Debug)]
 pub(super) struct Operator {

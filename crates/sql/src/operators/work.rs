@@ -2,7 +2,8 @@
 //!
 //! A unit is about a nanosecond's work: a byte that is read, copied or compared, or one node of an expression for one row.
 //!
-//! Invariant: the count depends only on the plan and the data. So under a limit no scan takes a short cut through the cache.
+//! Invariant: the count depends only on the plan and the data. So under a limit no scan takes a short cut through the cache,
+//! except a mapper's. That is run only to size a job, which cannot show in its exact answer.
 
 use std::cell::Cell;
 
@@ -23,6 +24,11 @@ pub(crate) fn within<T>(units: usize, work: impl FnOnce() -> T) -> Option<T> {
     }
     let _restore = Restore(LEFT.replace(Some(units)));
     Some(work()).filter(|_| LEFT.get() != Some(0))
+}
+
+/// The units that may still be spent.
+pub(crate) fn left() -> usize {
+    LEFT.get().unwrap_or(usize::MAX)
 }
 
 pub(super) fn is_limited() -> bool {

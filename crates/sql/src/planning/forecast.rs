@@ -13,13 +13,14 @@ use firstlight_model::{BlockId, Plan, mix};
 
 use super::depth::{affordable_share, relative_variance, rows_for_usable, share_to_take};
 use super::kept_sample::NeededSample;
+use super::sample::WORK_MAX;
 use super::sizing::{STATE_BYTES_FOR_A_REDUCER, reducers_for};
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::execution::mapper::Mapper;
 use crate::execution::units::aggregate_chunk;
-use crate::operators::RowBatch;
+use crate::operators::{RowBatch, work};
 
 const SAMPLE_ROWS: usize = 1 << 14;
 /// Fewer rows of a block cannot tell how fast the state grows.
@@ -125,6 +126,7 @@ struct PassedRows {
 impl PassedRows {
     fn read(&mut self, mapper: &Mapper, block: BlockId) -> Result<u64> {
         mapper.read(block, &mut |rows| {
+            work::spend(|| rows.bytes())?;
             self.kept.push(rows.slice(0, SAMPLE_ROWS.saturating_sub(self.count)));
             self.count += rows.count;
             Ok(())
@@ -205,6 +207,10 @@ fn of_random_rows(
     while read < blocks.len() && passed.count < if has_keys { SAMPLE_ROWS } else { MIN_RANDOM_ROWS } {
         passed.read(mapper, blocks[read])?;
         read += 1;
+        // A forecast from fewer blocks is better than none.
+        if work::left() < WORK_MAX / 2 {
+            break;
+        }
     }
     let rows_in_job = (passed.count + 1) as f64 * blocks.len() as f64 / read.max(1) as f64 / share;
     let variance = if is_deep(split) { passed.relative_variance(mapper)? } else { 1.0 };

@@ -23,23 +23,15 @@ const MAX_ROWS_SEARCHED: u64 = 1 << 22;
 const MAX_ROWS_SEARCHED_WHILE_MATCHING: u64 = 1 << 26;
 
 /// The [`work`] allowed for one use of the sample.
-const WORK_MAX: usize = 1 << 29;
+pub(super) const WORK_MAX: usize = 1 << 29;
 
-/// The processor time allowed instead, for a use that cannot show in the exact answer.
-const TIME_MAX: Duration = Duration::from_secs(1);
-
-/// The memory allowed for either. A join can fill a node in less than that time, which would refuse the query.
+/// The memory allowed for it. A join can fill a node with less work than that, which would refuse the query.
 const BYTES_MAX: isize = 256 << 20;
 
 /// Runs `look`, or returns `None` if it exceeds those limits. Sampling runs the user's joins and functions, which may
 /// take any time. Such work belongs in the job, where it is visible, distributed and can be cancelled.
 pub(crate) fn within_work_limit<T>(look: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
     budget::within_time_and_memory(Duration::MAX, BYTES_MAX, || work::within(WORK_MAX, look))?.flatten().transpose()
-}
-
-/// The same by the clock, for a look that only sizes a job or checks it.
-pub(crate) fn within_time_limit<T>(look: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
-    budget::within_time_and_memory(TIME_MAX, BYTES_MAX, look)?.transpose()
 }
 
 /// The most rows of other tables that are read only to size the state of a job of so many `rows`. One thread reads them,

@@ -1,4 +1,4 @@
-//! Makes the stored plan: the blocks to read, the numbers of maps and reducers, and how many blocks to observe.
+//! Sizes the stored plan: the blocks to read, the numbers of maps and reducers, and how many blocks to observe.
 //!
 //! The last two depend on how large the aggregate state will grow: see [`StateForecast`].
 
@@ -18,7 +18,7 @@ use super::union_sample::starting_with_samples;
 use crate::analysis::block_statistics::{block_statistics, union_statistics};
 use crate::analysis::derived::is_roll_up;
 use crate::analysis::sample_key::KeyUse;
-use crate::analysis::split::{PlanSplit, broadcast_paths};
+use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::execution::mapper::Mapper;
@@ -52,15 +52,16 @@ const UNRETIRED_ROWS_MAX: u64 = 3;
 /// A larger block is wholly in the sample only if its rows are extreme, and those are not scaled.
 const WHOLLY_DRAWN_ROWS_MAX: u64 = 32;
 
-/// Plans a single-stage query.
-pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
-    let split = PlanSplit::of(&query.plan);
-    let sampled = split.as_ref().map(|split| &split.path);
-    let broadcast = broadcast_paths(&query.plan, sampled)?;
+/// Gives a plan that has no stages its scan, its reducers and its estimates.
+pub(super) fn by_forecast(
+    mut plan: Plan,
+    request: &Request,
+    query: &Query,
+    split: PlanSplit,
+    broadcast: &[ScanPath],
+) -> Result<Plan> {
     let broadcast_rows = broadcast.iter().map(|path| path.rows_in(&path.needed_blocks())).sum::<u64>();
-
-    let (options, mut plan) = (&request.options, base_plan(request, query, tables, sampled, &broadcast));
-    let Some(split) = split else { return Ok(plan) };
+    let options = &request.options;
 
     let needed = sample::needed_blocks(&query.plan, &split)?;
     // A result that is certain to be too large is refused before any work is done.
@@ -85,7 +86,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
     let may_sample = broadcast_rows <= sample::affordable_broadcast_rows(plan.weight) && !request.skip_planning_sample;
-    let measured = if may_sample { sample::within_time_limit(run_sample)? } else { None };
+    let measured = if may_sample { sample::within_work_limit(run_sample)? } else { None };
     // Assuming that the query is estimable costs at most some observations that nobody reads.
     let (forecast, estimable) = measured.unwrap_or_else(|| (unsampled(!request.skip_planning_sample), true));
     let mut wanted = forecast.reducers();

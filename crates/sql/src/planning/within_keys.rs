@@ -8,7 +8,7 @@ use firstlight_model::Plan;
 
 use super::forecast::extrapolate;
 use super::kept_sample::NeededSample;
-use super::sample::within_time_limit;
+use super::sample::within_work_limit;
 use super::sizing::{MANY_REDUCERS, base_plan, set_scan, starting_with_sample};
 use crate::analysis::within_keys::WithinKeys;
 use crate::error::Result;
@@ -33,7 +33,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(MANY_REDUCERS)).max(1);
     let Some(kept) = NeededSample::of(&parts.scan, &plan, 0.0) else { return Ok(None) };
     // A block that cannot be read, or an expression that fails, is left for the other plan to report.
-    let has_few_groups = within_time_limit(|| Ok(has_few_groups(&parts, &kept, plan.weight).unwrap_or(false)))?;
+    let has_few_groups = within_work_limit(|| Ok(has_few_groups(&parts, &kept, plan.weight).unwrap_or(false)))?;
     Ok(starting_with_sample(&plan, request, &parts.scan, 1.0).filter(|_| has_few_groups == Some(true)))
 }
 

@@ -16,7 +16,7 @@ use firstlight_model::Input;
 use super::planner::{Fragment, Planner, Relation};
 use crate::error::Result;
 use crate::operators::{Operator, keys_of, with_inputs};
-use crate::staged::physical_plan::{BranchSource, NullKeys};
+use crate::physical::{BranchSource, NullKeys};
 
 impl Planner {
     pub(super) fn join(&mut self, join: Join, sides: [Relation; 2]) -> Result<Relation> {

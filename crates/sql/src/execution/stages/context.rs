@@ -15,6 +15,8 @@ pub(super) struct StageContext {
     pub size_limits: SizeLimits,
     pub buckets: Buckets,
     pub inputs: Vec<Input>,
+    /// Whether the maps' output also has what the estimator needs.
+    pub observes: bool,
 }
 
 impl StageContext {

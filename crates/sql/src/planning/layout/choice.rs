@@ -26,35 +26,54 @@ const LONGEST_LIST: u64 = 50_000_000;
 /// The limit for a percentile, whose list also holds counts and keeps growing, since its values are seldom ids.
 const LONGEST_RANKED_LIST: u64 = 8_000_000;
 
-/// The most groups that a second aggregate, or a branch of a `UNION ALL`, may send to the coordinator. That merges a copy
+/// The most groups that a query with two aggregates, or a branch of a `UNION ALL`, may send to the coordinator. That merges a copy
 /// from every partition for every estimate, and cannot spill them.
 const MAX_GATHERED_GROUPS: u64 = 1_000_000;
+
+/// The most groups over which the coordinator runs a window function for an estimate.
+const MAX_ESTIMATED_GROUPS: u64 = 4_000_000;
 
 /// The choices that need a planning sample. They are made at submission and stored in the plan, so that every node lays
 /// the stages out alike.
 #[derive(Clone, Copy)]
 pub(crate) struct Choices {
+    /// Whether maps, reducers and the coordinator alone would leave too much work or data to one node.
+    pub has_stages: bool,
     pub has_long_lists: bool,
     pub gathers_unions: bool,
-    /// Whether percentiles with long lists are [estimated from the table's sample](super::sampled_percentiles).
-    pub samples_percentiles: bool,
+    /// Whether stages that go on past the aggregate have [a path for estimates](super::side_estimates) beside them.
+    pub has_side_estimates: bool,
 }
 
 impl Choices {
     pub(crate) fn make(plan: &LogicalPlan, options: &Options) -> Result<Choices> {
-        let has_long_lists = has_long_lists(plan, options)?;
-        // A receipt is the result over the whole cut, which only the sorting stages can give.
-        let samples_percentiles = has_long_lists && !options.blocking && !options.receipt;
-        Ok(Choices { has_long_lists, gathers_unions: gathers_unions(plan, options)?, samples_percentiles })
+        let split = PlanSplit::of(plan);
+        let has_long_lists = has_long_lists(plan, split.as_ref().and_then(|it| it.grouping.as_ref()), options)?;
+        let fit = if has_long_lists { Fit::Nothing } else { fit_without_stages(plan, split.as_ref(), options)? };
+        let has_stages = fit != Fit::Everything;
+        // A receipt is the result over the whole cut, which for percentiles only the sorting stages can give.
+        let has_side_estimates = !options.blocking && (fit == Fit::Estimates || has_long_lists && !options.receipt);
+        let gathers_unions = has_stages && gathers_unions(plan, options)?;
+        Ok(Choices { has_stages, has_long_lists, gathers_unions, has_side_estimates })
     }
 
     pub(crate) fn stored_in(plan: &Plan) -> Choices {
         Choices {
+            has_stages: !plan.stage_graph.is_empty(),
             has_long_lists: plan.planner.has_long_lists,
             gathers_unions: plan.planner.gathers_unions,
-            samples_percentiles: plan.planner.has_long_lists && plan.scan.has_sample(),
+            has_side_estimates: plan.is_observed(),
         }
     }
+}
+
+/// Which of a query's answers can do without stages.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fit {
+    Everything,
+    /// The coordinator may lack the memory for a window function. It can skip an estimate, but not the exact answer.
+    Estimates,
+    Nothing,
 }
 
 /// The path of the table that a multi-stage plan samples: the largest, unless all are small. Then it is the
@@ -65,7 +84,8 @@ pub(super) fn sampled_path(plan: &LogicalPlan, options: &Options) -> Option<Scan
         path.operators.iter().any(|operator| matches!(operator.plan, LogicalPlan::Join(_)) && !operator.is_row_wise())
     };
     let large = ScanPath::all_in(plan).into_iter().filter(|path| !SizeLimits::of(options).holds_in_stages(path));
-    let windowed = || ScanPath::all_in(plan).into_iter().filter(|path| overloads_window(path, options));
+    let is_windowed = |path: &ScanPath| overloads_window(path, options) || groups_may_overload_window(path, options);
+    let windowed = || ScanPath::all_in(plan).into_iter().filter(is_windowed);
     let rank = |path: &ScanPath| (Reverse(path.table_rows()), is_looked_in(path));
     large.min_by_key(rank).or_else(|| windowed().min_by_key(rank))
 }
@@ -75,6 +95,15 @@ fn overloads_window(path: &ScanPath, options: &Options) -> bool {
     let barrier = path.operators.get(path.row_wise().len()).map(|operator| &operator.plan);
     barrier.is_some_and(is_partitioned_window)
         && path.rows_in(&path.needed_blocks()) > SizeLimits::of(options).rows_in_a_window(&path.schema)
+}
+
+/// Whether the table's groups go to such a function, and could be too many.
+fn groups_may_overload_window(path: &ScanPath, options: &Options) -> bool {
+    let above = &path.operators[path.row_wise().len()..];
+    let window = above.iter().find(|operator| is_partitioned_window(&operator.plan));
+    window.filter(|_| above[0].is_aggregate()).is_some_and(|window| {
+        path.rows_in(&path.needed_blocks()) > SizeLimits::of(options).rows_in_a_window(window.input().schema())
+    })
 }
 
 fn is_partitioned_window(node: &LogicalPlan) -> bool {
@@ -116,38 +145,41 @@ fn has_few_rows(branch: &LogicalPlan) -> Result<bool> {
     }
 }
 
-/// Whether a single-stage plan would leave too much work or data to one node.
-pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
-    let (size_limits, split) = (SizeLimits::of(options), PlanSplit::of(plan));
-    let broadcast = broadcast_paths(plan, split.as_ref().map(|split| &split.path))?;
-    if !broadcast.iter().all(|path| size_limits.holds_in_one_stage(path)) || has_long_lists(plan, options)? {
-        return Ok(true);
+fn fit_without_stages(plan: &LogicalPlan, split: Option<&PlanSplit>, options: &Options) -> Result<Fit> {
+    let broadcast = broadcast_paths(plan, split.map(|split| &split.path))?;
+    if !broadcast.iter().all(|path| SizeLimits::of(options).holds_in_one_stage(path))
+        || union_scan(plan, options)?.is_some_and(|scan| scan.needs_stages)
+        || split.is_some_and(|split| overloads_window(&split.path, options))
+    {
+        return Ok(Fit::Nothing);
     }
-    if union_scan(plan, options)?.is_some_and(|scan| scan.needs_stages) {
-        return Ok(true);
-    }
-    let Some(split) = split else { return Ok(false) };
-    if overloads_window(&split.path, options) {
-        return Ok(true);
-    }
-    let overloads_coordinator = may_overload_coordinator(&split, options)?;
+    split.map_or(Ok(Fit::Everything), |split| fit_on_coordinator(plan, split, options))
+}
+
+fn fit_on_coordinator(plan: &LogicalPlan, split: &PlanSplit, options: &Options) -> Result<Fit> {
+    let (size_limits, overloads_coordinator) = (SizeLimits::of(options), may_overload_coordinator(split, options)?);
     let regroups = split.regrouping.as_ref().is_some_and(|node| !node.group_expr.is_empty());
-    // Stages would cost an estimated query its intervals, so its window keeps the higher limit.
-    let window = split.on_coordinator.iter().find(|it| is_partitioned_window(&it.plan) && !split.is_estimated());
+    let window = split.on_coordinator.iter().find(|it| is_partitioned_window(&it.plan));
     let small = window.map_or(size_limits.rows_in_stages(), |it| size_limits.rows_in_a_window(it.input().schema()));
     if !(overloads_coordinator || regroups) || split.path.rows_in(&split.needed_blocks()?) <= small {
-        return Ok(false);
+        return Ok(Fit::Everything);
     }
     // With no aggregate to shrink them, all of those rows may reach the coordinator.
     if split.grouping.is_none() {
-        return Ok(true);
+        return Ok(Fit::Nothing);
     }
-    let most = if regroups { options.small_rows.unwrap_or(MAX_GATHERED_GROUPS) } else { small };
-    let look = || {
-        let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(false) };
-        Ok(groups_reaching_coordinator(&planning_sample)? > most)
+    // Stages cost a query that is not estimated nothing, so it takes them sooner.
+    let most = if regroups || window.is_none() && !split.is_estimated() {
+        options.small_rows.unwrap_or(MAX_GATHERED_GROUPS)
+    } else {
+        small
     };
-    Ok(within_work_limit(look)?.unwrap_or(true))
+    let look = || PlanningSample::of(plan)?.map_or(Ok(0), |sample| groups_reaching_coordinator(&sample));
+    Ok(match within_work_limit(look)? {
+        Some(groups) if groups <= most => Fit::Everything,
+        Some(..=MAX_ESTIMATED_GROUPS) if window.is_some() && split.is_estimated() => Fit::Estimates,
+        _ => Fit::Nothing,
+    })
 }
 
 /// Whether the coordinator would run, on an unlimited number of rows, an operator that stages could distribute.
@@ -162,14 +194,14 @@ pub(super) fn may_overload_coordinator(split: &PlanSplit, options: &Options) -> 
 
 /// Whether a typical group of the first aggregate would have more distinct values to count or rank than one node should
 /// hold.
-fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
-    let Some(node) = PlanSplit::of(plan).and_then(|split| split.grouping) else { return Ok(false) };
+fn has_long_lists(plan: &LogicalPlan, first: Option<&Aggregate>, options: &Options) -> Result<bool> {
+    let Some(node) = first else { return Ok(false) };
     // Consult the index first, so that most queries need no planning sample.
     let is_suspect = |value: &Expr| {
         let by_index = |path: &ScanPath| may_have_long_lists(path, &node.group_expr, value);
         options.small_rows.is_some() || ScanPath::all_in(&node.input).iter().any(by_index)
     };
-    if !lists(&node).any(|(value, _)| is_suspect(&value)) {
+    if !lists(node).any(|(value, _)| is_suspect(&value)) {
         return Ok(false);
     }
     Ok(within_work_limit(|| sees_long_lists(plan, options))?.unwrap_or(true))

@@ -18,21 +18,17 @@ use crate::error::{Error, Result};
 use crate::execution::answers::AnswerBuilder;
 use crate::execution::caveats::Caveats;
 use crate::language::Query;
-use crate::operators::{Grouping, ScanPath};
-use crate::staged::physical_plan::FinalStep;
-use crate::staged::planning::choice::Choices;
-use crate::staged::planning::query::plan_stages;
+use crate::operators::{Grouping, ScanPath, has_subquery, local};
+use crate::physical::{FinalStep, PhysicalPlan};
 
-/// Plans the query's stages again on this node, and compiles them.
-pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
-    let (physical, sampled) = plan_stages(&query.plan, &plan.options, Choices::stored_in(plan))?;
-    // A node of another version might cut the plan elsewhere, and would then misread the other nodes' shuffle data.
-    if physical.stage_graph()? != plan.stage_graph {
-        return Err(Error::refusal(
-            "This node plans the query differently from the one that took it; run one version everywhere",
-        ));
-    }
-    let caveats = physical.caveats(sampled.as_ref(), plan, &query.columns)?;
+/// Compiles the maps, the stages and the final step.
+pub(crate) fn load(
+    query: Query,
+    physical: PhysicalPlan,
+    caveats: Caveats,
+    plan: &Plan,
+    result_spill: &ResultSpill,
+) -> Result<Arc<dyn Program>> {
     let union_scan = physical.union_scan().cloned();
     let largest_rows = broadcast_paths(&query.plan, None)?.iter().map(ScanPath::table_rows).max();
     let buckets = Buckets::new(plan.reducers, largest_rows.unwrap_or(0));
@@ -45,7 +41,8 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     let mut estimates = None;
     let finalizer = match physical.final_step {
         FinalStep::Rows(row_output) => {
-            if let Some(split) = sampled.filter(|_| row_output.is_estimated).map(PlanSplit::along)
+            if let Some(path) = physical.sampled.filter(|_| row_output.is_estimated)
+                && let split = PlanSplit::along(with_subqueries_evaluated(path)?)
                 && let Some(node) = &split.grouping
             {
                 let grouping = Grouping::new(node, true)?.with_joint_calls(&split.joint_calls());
@@ -55,7 +52,8 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
             }
             Finalizer::Rows(Box::new(RowFinalizer::new(row_output, plan, query.columns.clone(), result_spill)?))
         }
-        FinalStep::Groups(aggregate) => {
+        FinalStep::Local => return Err(Error::refusal("a plan with stages has no last one; please report this bug")),
+        FinalStep::Reduce(aggregate) => {
             let estimated = EstimatingStage::new(aggregate, union_scan, plan, query.columns.clone(), result_spill)?;
             stages.push(estimated.clone());
             Finalizer::Groups(estimated)
@@ -66,6 +64,13 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
         .map(|(branch, output_mode)| StagedMapper::new(&branch, &output_mode, plan, buckets))
         .transpose()?;
     Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer, estimates, caveats }))
+}
+
+fn with_subqueries_evaluated(mut path: ScanPath) -> Result<ScanPath> {
+    for operator in path.operators.iter_mut().filter(|operator| has_subquery(&operator.plan)) {
+        operator.plan = local::evaluate_subqueries(operator.plan.clone())?;
+    }
+    Ok(path)
 }
 
 struct StagedProgram {

@@ -16,8 +16,8 @@ use firstlight_compute::aggregate::{Function, Percentile};
 
 use super::planner::{Fragment, Planner, Relation};
 use crate::error::Result;
+use crate::physical::{BranchSource, NullKeys, PercentileSelection};
 use crate::semantics::function_of;
-use crate::staged::physical_plan::{BranchSource, NullKeys, PercentileSelection};
 
 /// The query's own names are in lower case, so this and the other generated names here cannot clash with them.
 pub(super) const VALUE: &str = "VALUE";

@@ -7,11 +7,11 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator as Op, Window};
 
-use super::planner::{Fragment, Planner, Relation, has_subquery};
+use super::planner::{Fragment, Planner, Relation};
 use crate::error::Result;
 use crate::operators::lineage::Lineage;
-use crate::operators::{Operator, TopRanks, shared_partition_keys, with_inputs};
-use crate::staged::physical_plan::{BranchSource, OutputMode};
+use crate::operators::{Operator, TopRanks, has_subquery, shared_partition_keys, with_inputs};
+use crate::physical::{BranchSource, OutputMode};
 
 impl Planner {
     /// Returns `None`, having planned nothing, unless `plan` is such a filter over a window.

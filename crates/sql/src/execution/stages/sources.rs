@@ -19,9 +19,10 @@ use super::hash_windows::{HashWindow, HashWindows};
 use super::{key_list, windows};
 use crate::error::{Error, Result};
 use crate::execution::units::of_lowest_levels;
-use crate::operators::{BlockScan, Grouping, Morsel, Operator, PartitionedJoin, RowBatch, Sink, local, rows_of};
-use crate::staged::physical_plan::{Branch, BranchSource, SortSpec};
-use crate::staged::planning::has_subquery;
+use crate::operators::{
+    BlockScan, Grouping, Morsel, Operator, PartitionedJoin, RowBatch, Sink, has_subquery, local, rows_of,
+};
+use crate::physical::{Branch, BranchSource, SortSpec};
 
 /// How many rows are sampled, over all partitions, as the range boundaries of a distributed sort.
 const SAMPLED_ROWS: usize = 1 << 14;
@@ -105,7 +106,8 @@ fn groups(
     node: &Aggregate,
     context: &StageContext,
 ) -> Result<impl Iterator<Item = Result<RowBatch>> + Send + use<>> {
-    let (grouping, mut pages) = (Grouping::new(node, false)?, context.read(input)?.peekable());
+    let is_observed = context.observes && input == Input::State;
+    let (grouping, mut pages) = (Grouping::new(node, is_observed)?, context.read(input)?.peekable());
     // A grand total has a row even with no input. Only the partition that owns that row's hash emits it. If there were
     // any input, that partition would have state, so the row cannot be emitted twice.
     let mut totals = None;
@@ -117,7 +119,11 @@ fn groups(
             .filter(|(_, hash)| (context.hash_range().start..context.hash_range().end).contains(&u64::from(*hash)));
         totals = Some(Ok(rows.take(&UInt32Array::from_iter_values(own.map(|(row, _)| row)))?));
     }
-    Ok(pages.map(move |page| grouping.evaluate(&page?)).chain(totals))
+    let evaluate = move |page| match is_observed {
+        true => grouping.evaluate(&grouping.aggregation.without_empty_groups(page)?),
+        false => grouping.evaluate(&page),
+    };
+    Ok(pages.map(move |page| evaluate(page?)).chain(totals))
 }
 
 /// Joins two shuffled inputs, by building a hash table on one window of the build side at a time and streaming the same

@@ -13,7 +13,7 @@ use super::placement::Placement;
 use crate::error::Result;
 use crate::execution::units::{UnitGrouper, without_retired};
 use crate::operators::{Expression, Grouping, Order, RowBatch, TopRanks, WindowKernels, any_null, local, page_of};
-use crate::staged::physical_plan::{NullKeys, OutputMode};
+use crate::physical::{NullKeys, OutputMode};
 
 /// An [`OutputMode`] with its expressions compiled and its broadcast inputs read.
 pub(super) enum PageBuilder {

@@ -19,7 +19,7 @@ use crate::execution::union_sample::{BranchBlock, UnionSample};
 use crate::execution::units::{AS_RETIRED, aggregate_chunk, as_read_whole, needs_replicates, with_units};
 use crate::operators::scan_filter::ScanFilter;
 use crate::operators::{RowBatch, ScanPath, Sink, page_of};
-use crate::staged::physical_plan::{Branch, BranchSource, OutputMode};
+use crate::physical::{Branch, BranchSource, OutputMode};
 
 pub(super) struct StagedMapper {
     /// One for the sampled table, or one for each branch of `union_scan`.

@@ -21,7 +21,7 @@ use crate::error::{Error, Result};
 use crate::execution::answers::AnswerBuilder;
 use crate::execution::partial_result::CandidateRows;
 use crate::operators::{Grouping, Operator, RowBatch, ScanPath, rows_of};
-use crate::staged::physical_plan::FinalAggregate;
+use crate::physical::Reduction;
 
 /// The column of the page that holds the encoded rows of each broadcast input. The coordinator may have run no stage,
 /// so the first partition puts such a page ahead of its state, and sends its contents with its partial result.
@@ -29,7 +29,7 @@ const BROADCASTS: &str = "broadcasts";
 
 /// A stage that passes the aggregate's state through unchanged, together with the reduce and finish phases after it.
 pub(super) struct EstimatingStage {
-    aggregate: FinalAggregate,
+    aggregate: Reduction,
     union_scan: Option<UnionScan>,
     plan: Plan,
     columns: Vec<Column>,
@@ -41,14 +41,15 @@ pub(super) struct EstimatingStage {
 
 impl EstimatingStage {
     pub(super) fn new(
-        aggregate: FinalAggregate,
+        aggregate: Reduction,
         union_scan: Option<UnionScan>,
         plan: &Plan,
         columns: Vec<Column>,
         result_spill: &ResultSpill,
     ) -> Result<Arc<EstimatingStage>> {
-        let grouping =
-            Grouping::new(&aggregate.node, plan.is_observed())?.with_joint_calls(&aggregate.split()?.joint_calls());
+        let no_aggregate = || Error::refusal("the last stage has no aggregate; please report this bug");
+        let node = aggregate.node.as_ref().ok_or_else(no_aggregate)?;
+        let grouping = Grouping::new(node, plan.is_observed())?.with_joint_calls(&aggregate.split()?.joint_calls());
         Ok(Arc::new(EstimatingStage {
             aggregate,
             union_scan,
@@ -81,7 +82,7 @@ impl EstimatingStage {
             return Ok(answers);
         }
         let candidate_sets: BTreeMap<StageId, CandidateRows> = decode(&broadcasts()?)?;
-        let FinalAggregate { path, above, .. } = &self.aggregate;
+        let Reduction { path, above, .. } = &self.aggregate;
         let mut operators = path.operators[..path.operators.len() - above.len()].to_vec();
         for Operator { plan, side } in above {
             let rows = |stage| candidate_sets.get(&stage).map_or(Ok(None), CandidateRows::rows);

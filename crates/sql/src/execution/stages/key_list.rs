@@ -1,4 +1,4 @@
-//! Makes one partition's part of a [key list](crate::staged::broadcast::key_list).
+//! Makes one partition's part of a [key list](crate::physical::broadcast::key_list).
 
 use arrow::array::new_null_array;
 use arrow::compute::is_not_null;
@@ -8,7 +8,7 @@ use firstlight_model::Input;
 use super::context::StageContext;
 use crate::error::Result;
 use crate::operators::{RowBatch, local, rows_of};
-use crate::staged::broadcast::BROADCAST_BYTES_MAX;
+use crate::physical::broadcast::BROADCAST_BYTES_MAX;
 
 /// The values of the projection `key` in this partition of `input`, without NULLs. If they pass the partition's share of the
 /// limit, the result is a single NULL.

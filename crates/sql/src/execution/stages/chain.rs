@@ -14,7 +14,7 @@ use super::broadcast::fill_broadcasts;
 use super::context::StageContext;
 use crate::error::Result;
 use crate::operators::{KeyFilter, Operator, Pipeline, RowBatch, Sink, local};
-use crate::staged::broadcast;
+use crate::physical::broadcast;
 
 const LOCK_WAIT: Duration = Duration::from_millis(5);
 

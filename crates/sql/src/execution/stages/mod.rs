@@ -1,4 +1,4 @@
-//! Runs a [`PhysicalPlan`](super::physical_plan::PhysicalPlan). [`program`] is the place to start reading.
+//! Runs the stages of a [`PhysicalPlan`](crate::physical::PhysicalPlan). [`program`] is the place to start reading.
 //!
 //! Each [`stage`] pulls rows from its [`sources`], passes them through a [`chain`] of row-wise operators, and gives
 //! them to a [`page_builder`]. The last stage's output becomes the answer in [`row_finalizer`] or [`estimating`].
@@ -13,7 +13,7 @@ mod mapper;
 mod page_builder;
 mod percentiles;
 mod placement;
-pub(crate) mod program;
+pub(super) mod program;
 mod row_finalizer;
 mod sources;
 mod stage;

@@ -1,51 +1,59 @@
-//! The physical plan of a multi-stage query: plain data, which every node derives again from the query's text.
+//! The physical plan of a batch query: plain data, which every node derives again from the query's text.
 //!
-//! Invariant: no plan node in here has a large table beneath it. Where rows stream in, the node's input is a
+//! Maps come first, then any number of stages, and then a final step. Most queries need no stage.
+//!
+//! Invariant: no plan node in a stage has a large table beneath it. Where rows stream in, the node's input is a
 //! placeholder that has only a schema. Where an earlier stage is read in full, it is a [broadcast
-//! input](super::broadcast).
+//! input](broadcast).
+
+pub(crate) mod broadcast;
 
 use arrow::datatypes::DataType;
 use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Aggregate, LogicalPlan, SortExpr};
 use firstlight_compute::aggregate::Percentile;
-use firstlight_model::api::Column;
 use firstlight_model::{Input, Plan, StageGraph, StageId};
 
-use super::broadcast;
 use crate::analysis::scaling::Scaling;
 use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
-use crate::execution::caveats::Caveats;
 use crate::operators::{Operator, Order, ScanPath, TopRanks};
 
 /// The map phase, the stages in dependency order, and the step that makes an answer.
 pub(crate) struct PhysicalPlan {
+    /// The path of the table that map tasks read, or of the first if they read a union.
+    pub sampled: Option<ScanPath>,
     /// What map tasks do with the sampled table, if there is one.
     pub map: Option<(Branch, OutputMode)>,
     pub stages: Vec<StagePlan>,
     pub final_step: FinalStep,
 }
 
-/// How the last stage's output becomes an answer.
+/// How the output of the maps, or of the last stage, becomes an answer.
 pub(crate) enum FinalStep {
+    /// Reducers and the coordinator run the rest of the sampled path. Its aggregate can be scaled up, and given intervals.
+    Reduce(Reduction),
     /// The last stage produces rows. Early answers are the unscaled result so far.
     Rows(RowOutput),
-    /// One more stage passes on an aggregate's state, which is scaled up and given intervals.
-    Groups(FinalAggregate),
+    /// Nothing is mapped, and the coordinator evaluates the whole query.
+    Local,
 }
 
-/// The only aggregate on the sampled table's path, and the operators after it.
-pub(crate) struct FinalAggregate {
+/// The first aggregate on the sampled table's path, and the operators after it.
+pub(crate) struct Reduction {
     pub path: ScanPath,
-    pub node: Aggregate,
+    /// Without one, the state is plain rows.
+    pub node: Option<Aggregate>,
     /// Where the aggregate's partial state comes from.
     pub state: Input,
     /// The path's operators above the aggregate, with their large subqueries and other branches replaced by broadcast inputs.
     pub above: Vec<Operator>,
+    /// Whether one more stage brings the state and those inputs to the reducers. Otherwise they hold the maps' output.
+    pub has_stage: bool,
 }
 
-impl FinalAggregate {
+impl Reduction {
     pub(crate) fn split(&self) -> Result<PlanSplit> {
         PlanSplit::through_unions(self.path.clone())
     }
@@ -70,11 +78,13 @@ pub(crate) struct StagePlan {
     pub cuts: Cuts,
 }
 
-/// The cuts at which a stage runs its branches. At the others it only copies its relayed inputs.
+/// The cuts at which a stage runs its branches.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Cuts {
     All,
+    /// At the last cut it gives nothing.
     Early,
+    /// At the others it only copies its relayed inputs.
     Last,
 }
 
@@ -210,17 +220,14 @@ impl PhysicalPlan {
         }
     }
 
-    /// What the early answers must say of themselves. With no `sampled` table there are none.
-    pub(crate) fn caveats(&self, sampled: Option<&ScanPath>, plan: &Plan, columns: &[Column]) -> Result<Caveats> {
-        let scaling = match (&self.final_step, sampled) {
-            (FinalStep::Groups(aggregate), _) => Scaling::of(&aggregate.split()?, plan)?,
-            (FinalStep::Rows(rows), Some(path)) if rows.is_estimated => {
-                Scaling::of(&PlanSplit::along(path.clone()), plan)?
-            }
-            (FinalStep::Rows(_), Some(path)) => Scaling::unscaled(path)?,
-            (FinalStep::Rows(_), None) => return Ok(Caveats::default()),
+    /// Which values of an early answer are scaled up. With no sampled table there are no early answers.
+    pub(crate) fn scaling(&self, plan: &Plan) -> Result<Option<Scaling>> {
+        let along = |path: &ScanPath| match &self.final_step {
+            FinalStep::Reduce(reduction) => Scaling::of(&reduction.split()?, plan),
+            FinalStep::Rows(rows) if rows.is_estimated => Scaling::of(&PlanSplit::along(path.clone()), plan),
+            FinalStep::Rows(_) | FinalStep::Local => Scaling::unscaled(path),
         };
-        Ok(Caveats::new(&scaling, columns))
+        self.sampled.as_ref().map(along).transpose()
     }
 
     /// The dependencies between the stages, which is all that the rest of the engine knows of them.
@@ -229,8 +236,8 @@ impl PhysicalPlan {
         for stage_plan in &self.stages {
             stage_graph.add(stage_plan.inputs()?);
         }
-        if let FinalStep::Groups(aggregate) = &self.final_step {
-            stage_graph.add(aggregate.inputs()?);
+        if let FinalStep::Reduce(reduction @ Reduction { has_stage: true, .. }) = &self.final_step {
+            stage_graph.add(reduction.inputs()?);
         }
         Ok(stage_graph)
     }

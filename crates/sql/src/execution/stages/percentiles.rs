@@ -14,7 +14,7 @@ use super::context::StageContext;
 use crate::error::Result;
 use crate::operators::sorter::{Keys, SortedBatches, Sorter, encode};
 use crate::operators::{Order, RowBatch, Sink, rows_of};
-use crate::staged::physical_plan::PercentileSelection;
+use crate::physical::PercentileSelection;
 
 impl PercentileSelection {
     /// Sorts this partition's input by its keys and then its value.

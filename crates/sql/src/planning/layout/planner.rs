@@ -15,10 +15,10 @@ use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::operators::{
-    Operator, RowLimit, ScanPath, local, placeholder, renaming, shared_partition_keys, with_inputs,
+    Operator, RowLimit, ScanPath, has_subquery, local, placeholder, renaming, shared_partition_keys, with_inputs,
 };
-use crate::staged::broadcast;
-use crate::staged::physical_plan::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
+use crate::physical::broadcast;
+use crate::physical::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
 
 /// The planned form of a plan node's output.
 #[derive(Clone)]
@@ -364,9 +364,4 @@ fn mappable_operators(branch: &Branch) -> Result<usize> {
         }
     }
     Ok(branch.operators.len())
-}
-
-pub(crate) fn has_subquery(node: &LogicalPlan) -> bool {
-    let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_)));
-    node.expressions().iter().any(|expr| expr.exists(is_subquery).unwrap_or(true))
 }

@@ -21,7 +21,7 @@ use crate::error::{Error, Result};
 use crate::execution::units::as_read_whole;
 use crate::operators::limits::MAX_BYTES;
 use crate::operators::{Grouping, Order, RowBatch};
-use crate::staged::physical_plan::{Cuts, OutputMode, StagePlan};
+use crate::physical::{Cuts, OutputMode, StagePlan};
 
 const ROWS_IN_A_PAGE: usize = 1 << 17;
 const BYTES_IN_A_PAGE: usize = 4 << 20;
@@ -58,12 +58,14 @@ impl SqlStage {
     }
 
     fn pages(&self, context: StageContext) -> Result<Pages<'_>> {
-        if matches!(self.stage_plan.output_mode, OutputMode::Range(..)) && context.is_early() {
-            // Only the exact answer needs a total order.
+        // Only the exact answer needs a total order.
+        let is_for_order = matches!(self.stage_plan.output_mode, OutputMode::Range(..));
+        let is_idle = if context.is_early() { is_for_order } else { self.stage_plan.cuts == Cuts::Early };
+        if is_idle {
             return Ok(Box::new(std::iter::empty()));
         }
         let relayed = self.stage_plan.relayed.iter().map(|&input| context.read(input)).collect::<Result<Vec<_>>>()?;
-        if self.stage_plan.cuts == if context.is_early() { Cuts::Last } else { Cuts::Early } {
+        if self.stage_plan.cuts == Cuts::Last && context.is_early() {
             return Ok(Box::new(relayed.into_iter().flatten()));
         }
         let best = match &self.stage_plan.output_mode {
@@ -86,6 +88,7 @@ impl Stage for SqlStage {
             size_limits: self.size_limits,
             buckets: self.buckets,
             inputs: self.inputs.clone(),
+            observes: self.observes,
         })?)
     }
 

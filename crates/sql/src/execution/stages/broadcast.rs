@@ -1,4 +1,4 @@
-//! Fills a plan's [broadcast inputs](crate::staged::broadcast) with the rows of the stages that they name.
+//! Fills a plan's [broadcast inputs](crate::physical::broadcast) with the rows of the stages that they name.
 //!
 //! Invariant: those rows are sorted by all their columns first, so nothing computed from them depends on how they were
 //! partitioned. Only a key list is not, since a semi join cannot see its order.
@@ -12,7 +12,7 @@ use firstlight_model::{Input, StageId};
 use super::context::StageContext;
 use crate::error::{Error, Result};
 use crate::operators::{Order, RowBatch, local, renaming, rows_of, scan_of, with_inputs};
-use crate::staged::broadcast::{is_key_list, stage_of};
+use crate::physical::broadcast::{is_key_list, stage_of};
 
 /// Returns `plan` with rows in its broadcast inputs, and values in place of its scalar subqueries. A map task has no
 /// `context`, and no broadcast inputs.

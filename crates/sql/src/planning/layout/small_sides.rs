@@ -13,14 +13,14 @@ use std::sync::Arc;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
 
 use super::joins::shuffle_join;
-use super::planner::{Fragment, Planner, Relation, has_subquery, way_into};
+use super::planner::{Fragment, Planner, Relation, way_into};
 use crate::error::Result;
 use crate::operators::cardinality::{Cardinality, row_bytes};
-use crate::operators::{Operator, ScanPath, keys_of};
+use crate::operators::{Operator, ScanPath, has_subquery, keys_of};
+use crate::physical::broadcast::{self, BROADCAST_BYTES_MAX};
+use crate::physical::{BranchSource, OutputMode};
 use crate::planning::joins::reduction::{KEPT_SHARE_MAX, KEY, reduced, reducible_keys, scans_with};
 use crate::planning::joins::scans_in;
-use crate::staged::broadcast::{self, BROADCAST_BYTES_MAX};
-use crate::staged::physical_plan::{BranchSource, OutputMode};
 
 impl Planner {
     /// Returns `None`, having planned nothing, if the join is not of this kind.

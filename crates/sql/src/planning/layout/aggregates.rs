@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, ident};
 use super::planner::{Fragment, Planner};
 use super::value_lists::{counted_values, ranked_values};
 use crate::error::Result;
-use crate::staged::physical_plan::{BranchSource, OutputMode};
+use crate::physical::{BranchSource, OutputMode};
 
 impl Planner {
     pub(super) fn aggregate(&mut self, node: &Aggregate, input: Fragment) -> Result<Fragment> {

@@ -1,56 +1,75 @@
-//! Plans a whole multi-stage query: which table is sampled, and how the last stage's output becomes the answer.
+//! Plans a whole query: which table is sampled, and which final step makes the answer.
 
 use std::sync::Arc;
 
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
-use firstlight_model::Options;
+use firstlight_model::{Input, Options};
 
 use super::choice::{Choices, may_overload_coordinator, sampled_path, union_scan};
-use super::planner::{Fragment, Planner, Relation, has_subquery};
-use super::sampled_percentiles::add_estimates;
+use super::planner::{Fragment, Planner, Relation};
+use super::side_estimates::add_estimates;
 use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::analysis::union_scan::UnionScan;
 use crate::error::{Error, Result};
 use crate::operators::limits::MAX_ROWS;
-use crate::operators::{Operator, RowLimit, ScanPath, placeholder, with_inputs};
-use crate::staged::physical_plan::{
-    BranchSource, FinalAggregate, FinalStep, OutputMode, PhysicalPlan, RowOrder, RowOutput, SortSpec,
+use crate::operators::{Operator, RowLimit, ScanPath, has_subquery, placeholder, with_inputs};
+use crate::physical::{
+    Branch, BranchSource, FinalStep, OutputMode, PhysicalPlan, Reduction, RowOrder, RowOutput, SortSpec,
 };
 
-/// Returns the physical plan of `plan`, and the scan path of the table that it samples, if any.
-pub(crate) fn plan_stages(
+/// Lays out any batch query. It reads no data.
+pub(crate) fn physical_plan(plan: &LogicalPlan, options: &Options, choices: Choices) -> Result<PhysicalPlan> {
+    let planner = |union_scan| Planner::new(SizeLimits::of(options), choices.has_long_lists, union_scan);
+    for (paths, union_scan) in scans_to_try(plan, options, choices)? {
+        let (path, mut planner) = (&paths[0], planner(union_scan));
+        let split = PlanSplit::through_unions(path.clone())?;
+        let final_step = match can_be_reduced(&split, options, choices)? {
+            true => planner.reduction(plan, path, &split, choices.has_stages)?,
+            false => planner.rows(plan, Some(&path.way()), options)?,
+        };
+        // Sampling would retain a huge table's raw rows as shuffle data, which early answers are not worth. Without it,
+        // a stage streams through them.
+        if planner.defers_mapping && paths.iter().map(|it| it.rows_in(&it.needed_blocks())).sum::<u64>() > MAX_ROWS {
+            continue;
+        }
+        // For estimates from the maps' groups, each node evaluates all the other inputs.
+        let are_small = |others: Vec<ScanPath>| others.iter().all(|it| SizeLimits::of(options).holds_in_one_stage(it));
+        let has_side_estimates = choices.has_side_estimates
+            && !planner.defers_mapping
+            && (choices.has_long_lists || are_small(broadcast_paths(plan, Some(path))?));
+        let mut physical = planner.ending_in(final_step, paths.into_iter().next());
+        if has_side_estimates {
+            add_estimates(&mut physical, &split);
+        }
+        return Ok(physical);
+    }
+    let mut planner = planner(None);
+    let final_step = if choices.has_stages { planner.rows(plan, None, options)? } else { FinalStep::Local };
+    Ok(planner.ending_in(final_step, None))
+}
+
+/// What map tasks could read, best first: the paths of several branches of a union, or the path of one table.
+fn scans_to_try(
     plan: &LogicalPlan,
     options: &Options,
     choices: Choices,
-) -> Result<(PhysicalPlan, Option<ScanPath>)> {
-    let planner = |union_scan| Planner::new(SizeLimits::of(options), choices.has_long_lists, union_scan);
-    let of_union =
-        union_scan(plan, options)?.map(|scan| (scan.paths.clone(), Some(scan).filter(UnionScan::has_several)));
-    for (paths, union_scan) in of_union.into_iter().chain(sampled_path(plan, options).map(|path| (vec![path], None))) {
-        let (path, planner) = (paths[0].clone(), planner(union_scan));
-        let (way, split) = (path.way(), PlanSplit::through_unions(path.clone())?);
-        let (mut physical, defers_mapping) = match can_be_estimated(&split, options, choices)? {
-            true => planner.estimated_query(path.clone(), &split, &way)?,
-            false => planner.query(plan, Some(&way), options)?,
-        };
-        if choices.samples_percentiles && !defers_mapping {
-            add_estimates(&mut physical, &split);
-        }
-        // Sampling would retain a huge table's raw rows as shuffle data, which early answers are not worth. Without it,
-        // a stage streams through them.
-        if !defers_mapping || paths.iter().map(|path| path.rows_in(&path.needed_blocks())).sum::<u64>() <= MAX_ROWS {
-            return Ok((physical, Some(path)));
-        }
-    }
-    Ok((planner(None).query(plan, None, options)?.0, None))
+) -> Result<Vec<(Vec<ScanPath>, Option<UnionScan>)>> {
+    let (union, single) = match choices.has_stages {
+        true => (union_scan(plan, options)?, sampled_path(plan, options)),
+        false => (None, PlanSplit::of(plan).map(|split| split.path)),
+    };
+    let union = union.map(|scan| (scan.paths.clone(), Some(scan).filter(UnionScan::has_several)));
+    Ok(union.into_iter().chain(single.map(|path| (vec![path], None))).collect())
 }
 
-/// Whether the stages can end at the sampled path's aggregate, and leave the rest to the single-stage reduce and
-/// finish.
-fn can_be_estimated(split: &PlanSplit, options: &Options, choices: Choices) -> Result<bool> {
-    let Choices { has_long_lists, gathers_unions, .. } = choices;
+/// Whether reducers and the coordinator can run all that follows the sampled path's row-wise operators.
+fn can_be_reduced(split: &PlanSplit, options: &Options, choices: Choices) -> Result<bool> {
+    let Choices { has_stages, has_long_lists, gathers_unions, .. } = choices;
+    if !has_stages {
+        return Ok(true);
+    }
     if has_long_lists || !split.is_estimated() || !gathers_unions && may_overload_coordinator(split, options)? {
         return Ok(false);
     }
@@ -64,12 +83,44 @@ fn can_be_estimated(split: &PlanSplit, options: &Options, choices: Choices) -> R
 }
 
 impl Planner {
-    /// Plans a query that ends in [`FinalStep::Groups`]. The flag returned is [`Planner::defers_mapping`].
-    fn estimated_query(mut self, path: ScanPath, split: &PlanSplit, sampled: &[usize]) -> Result<(PhysicalPlan, bool)> {
+    fn ending_in(self, final_step: FinalStep, sampled: Option<ScanPath>) -> PhysicalPlan {
+        PhysicalPlan { sampled, map: self.map, stages: self.stages, final_step }
+    }
+
+    /// Plans a query that ends in [`FinalStep::Reduce`]. `split` is along the sampled `path`.
+    fn reduction(
+        &mut self,
+        plan: &LogicalPlan,
+        path: &ScanPath,
+        split: &PlanSplit,
+        has_stage: bool,
+    ) -> Result<FinalStep> {
+        let mapped = split.path.row_wise();
+        let above = &path.operators[mapped.len() + usize::from(split.grouping.is_some())..];
+        let (state, node, above) = if has_stage {
+            let aggregate = &path.operators[mapped.len()].plan;
+            let (state, node) = self.estimated_aggregate(aggregate, &path.way()[above.len()..], split)?;
+            (state, Some(node), above.iter().map(|it| self.above_the_aggregate(it)).collect::<Result<_>>()?)
+        } else {
+            // Every other input is small, so there is nowhere to cut.
+            let scan = path.operators.first().map_or(plan, Operator::input).clone();
+            let branch =
+                Branch { operators: mapped.to_vec(), ..Branch::new(BranchSource::Scan { scan, sampled: true }) };
+            self.map = Some((branch, split.grouping.clone().map_or(OutputMode::Keep, OutputMode::Group)));
+            (Input::State, split.grouping.clone(), above.to_vec())
+        };
+        Ok(FinalStep::Reduce(Reduction { path: path.clone(), node, state, above, has_stage }))
+    }
+
+    /// Plans the sampled table's `aggregate` and all beneath it. Returns where its state is, and the node that gives it.
+    fn estimated_aggregate(
+        &mut self,
+        aggregate: &LogicalPlan,
+        sampled: &[usize],
+        split: &PlanSplit,
+    ) -> Result<(Input, Aggregate)> {
         self.estimates = true;
-        let place = split.path.row_wise().len();
-        let (aggregate, above) = (&path.operators[place], &path.operators[place + 1..]);
-        let groups = self.relation(&aggregate.plan, Some(&sampled[above.len()..]))?.into_fragment();
+        let groups = self.relation(aggregate, Some(sampled))?.into_fragment();
         let (Some(BranchSource::Groups(state, node)), Some((_, mapped))) =
             (groups.branches.into_iter().next().map(|it| it.source), &mut self.map)
         else {
@@ -81,10 +132,7 @@ impl Planner {
         for input in relayed.into_iter().chain([state]) {
             *input.stage().map_or(&mut *mapped, |stage| &mut self.stages[stage as usize].output_mode) = observe.clone();
         }
-
-        let above = above.iter().map(|operator| self.above_the_aggregate(operator)).collect::<Result<_>>()?;
-        let final_step = FinalStep::Groups(FinalAggregate { above, path, node, state });
-        Ok((PhysicalPlan { map: self.map, stages: self.stages, final_step }, self.defers_mapping))
+        Ok((state, node))
     }
 
     /// Plans an operator that the final step runs. Its large subqueries and a union's other branches become stages.
@@ -102,13 +150,8 @@ impl Planner {
         Ok(Operator { plan: with_inputs(self.with_small_subqueries(operator.plan.clone())?, inputs)?, ..*operator })
     }
 
-    /// Plans a query that ends in [`FinalStep::Rows`]. The flag returned is [`Planner::defers_mapping`].
-    fn query(
-        mut self,
-        plan: &LogicalPlan,
-        sampled: Option<&[usize]>,
-        options: &Options,
-    ) -> Result<(PhysicalPlan, bool)> {
+    /// Plans a query that ends in [`FinalStep::Rows`].
+    fn rows(&mut self, plan: &LogicalPlan, sampled: Option<&[usize]>, options: &Options) -> Result<FinalStep> {
         let mut operators = last_operators(plan);
         let body = operators.first().map_or(plan, Operator::input);
         let mut relation = self.relation(body, sampled.map(|way| &way[operators.len()..]))?;
@@ -131,7 +174,7 @@ impl Planner {
         let final_step =
             FinalStep::Rows(RowOutput { schema: fragment.schema.clone(), operators, row_order, is_estimated: false });
         self.stage(fragment, OutputMode::Answer)?;
-        Ok((PhysicalPlan { map: self.map, stages: self.stages, final_step }, self.defers_mapping))
+        Ok(final_step)
     }
 
     /// Plans a distributed sample sort, which range-partitions the rows at boundaries sampled from them. Equal rows are

@@ -25,7 +25,7 @@ use crate::execution::partial_result::CandidateRows;
 use crate::execution::top_k::{ROWS_IN_AN_ESTIMATE, TopK};
 use crate::operators::limits::too_many_rows;
 use crate::operators::{RowBatch, local, rows_of};
-use crate::staged::physical_plan::{RowOrder, RowOutput};
+use crate::physical::{RowOrder, RowOutput};
 
 /// One partition's part of an answer.
 #[derive(Serialize, Deserialize)]
