@@ -12,6 +12,7 @@ import pytest
 
 from support import data
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import final
 from support.flaky_proxy import FlakyProxy, running_flaky_proxy
@@ -243,3 +244,12 @@ def test_builds_whose_table_is_out_of_reach_hold_up_no_other(firstlight, s3, fol
         assert not any(map(is_sampled, names))
         proxy.chances = {}
         wait_until(lambda: all(map(is_sampled, names)), "the others have theirs")
+
+
+@known_bug("jobs-unconfirmed-answer-has-no-receipt", match="it has no receipt")
+def test_a_job_that_stops_at_its_last_block_with_the_store_down_has_a_receipt(rig):
+    rig.warm_up()
+    rig.proxy.chances = {"fail": 1}
+    stopped = rig.cluster.api.run(WARM, until_error="0.0001%", receipt=True, seed=SEED)[-1]
+    assert (stopped["type"], stopped["coverage"]) == ("stopped", 1)
+    assert "receipt" in stopped, "it has no receipt"

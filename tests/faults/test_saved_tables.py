@@ -1,15 +1,21 @@
 """Saved tables and views through crashes, garbage collection, and a move of the cluster."""
 
+import base64
+import fcntl
+import os
 import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
 import pytest
 
+from support.bugs import known_bug
 from support.cluster import STORES, Cluster, running_cluster
 from support.events import final
 from support.pause_points import held_in_scan
-from support.processes import kill, wait_until
+from support.processes import is_stopped, kill, trap, wait_until
 
 TOTALS = "SELECT id % 1000 AS k, count(*) AS n {} FROM numbers GROUP BY 1"
 
@@ -79,3 +85,23 @@ def test_a_copy_of_a_stopped_cluster_has_its_saved_tables(firstlight, tmp_path):
     shutil.rmtree(tmp_path / "old")
     with running_cluster(firstlight, tmp_path / "new", nodes=1, threads=1) as cluster:
         assert value(cluster, "FROM total") == 66
+
+
+@known_bug("jobs-dropped-table-goes-during-planning", match="the query failed.*upload.csv")
+def test_a_query_keeps_a_table_that_is_replaced_twice_during_its_submit(firstlight, tmp_path):
+    over_half_the_quota = {"file_name": "n.csv", "content": base64.b64encode(b"n\n" + b"1\n" * 3000).decode()}
+    (outputs := tmp_path / "outputs").mkdir()
+    options = {"nodes": 2, "threads": 1, "allow_output": outputs, "node_options": ("--saved-tables", "8KiB")}
+    with running_cluster(firstlight, tmp_path, **options) as cluster, ThreadPoolExecutor() as pool:
+        uploader, planner = cluster.nodes
+        uploader.api.json("PUT", "/v1/tables/mine/file", over_half_the_quota)
+        # A submit makes its output's hidden folder after it has chosen its tables, and before it stores its plan.
+        with trap(outputs, fcntl.DN_CREATE, planner.pid, signal.SIGSTOP):
+            query = pool.submit(planner.api.run, "FROM mine", output=str(outputs / "copy"))
+            wait_until(lambda: is_stopped(planner.pid), "the query is planned")
+        for _ in range(2):
+            uploader.api.json("PUT", "/v1/tables/mine/file", over_half_the_quota)
+        os.kill(planner.pid, signal.SIGCONT)
+        last = query.result()[-1]
+    assert last["type"] == "final", f"the query failed: {last}"
+    assert last["row_count"] == 3000
