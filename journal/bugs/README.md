@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
 | Wrong answers | 199 | 0 |
-| Crashes and hangs | 51 | 0 |
+| Crashes and hangs | 51 | 1 |
 | Security | 22 | 1 |
-| Other broken promises | 118 | 21 |
-| **All** | 427 | 22 |
+| Other broken promises | 118 | 23 |
+| **All** | 427 | 25 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -295,6 +295,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A submit whose plan etcd refuses counts as a running job for an hour](jobs-refused-plan-keeps-its-slot.md) | fixed | protocol (by reading) |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
+| [A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail](programs-second-rebuild-hangs.md) | **open** | new |
 | [A hundred bytes of constants wedge or kill a node while the query is planned](security-constant-folding.md) | fixed | security 3 |
 | [A deeply nested Parquet file kills every node at `table add`](security-deep-parquet-schemas.md) | fixed | tables 9 |
 | [A node that an operator drains comes back, if it was already draining to restart](security-drain-during-a-restart.md) | fixed | new |
@@ -388,6 +389,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
 | [A node that has drained can be given map tasks in the second before it exits](jobs-drained-node-is-given-work.md) | fixed | new |
+| [A query that is still being planned fails if its saved table is replaced or dropped, and its owner then drops a further quota's worth](jobs-dropped-table-goes-during-planning.md) | **open** | new |
 | [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | fixed | views, by reading |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
@@ -416,6 +418,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancelled job can stop with no rows, though its last cut has an answer](jobs-stop-without-rows.md) | fixed | new |
 | [A temporary fault of the store fails a job](jobs-store-outage-fails-jobs.md) | fixed | protocol 7, batch 11 |
 | [A client's stream is ended while a starved coordinator is slow to hand its job over](jobs-stream-ends-during-a-slow-handover.md) | fixed | new |
+| [With the store away, an `--until-error` job that reads all of a cached table ends without its receipt](jobs-unconfirmed-answer-has-no-receipt.md) | **open** | new |
 | [A branch of a `UNION ALL` that needs a shuffle of its own, or a distinct count or a percentile, is read whole before the first estimate](jobs-union-branch-with-a-shuffle-is-read-whole.md) | **open** | batch 5 |
 | [A `UNION ALL` had no estimate until its other branches had been read whole, and a small one had none](jobs-union-has-no-early-estimate.md) | fixed | batch 5 |
 | [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |

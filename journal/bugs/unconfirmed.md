@@ -50,8 +50,6 @@ These were found by reading, or seen once. None has a test yet.
 - On a saturated disk, nodes on the embedded store piled up hundreds of blocked threads each, and had not recovered minutes later. The release and this build both did so.
 - In two noisy pairs of runs under 80 analysts, this build ended half as many jobs as the release: 9 and 7, against 18 and 13. The cause was not traced.
 - A reducer that waits for a paced slice's turn may be judged `slow_shuffle` for it.
-- [Deleting dropped tables early](../371-uploads-and-dropped-tables.md) can fail a query of one that is still being planned.
-- The rebuild of a reducer of a program that is not deterministic can still hang, rarely.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
@@ -62,9 +60,6 @@ a 429 and send again, other users are not kept out, and [the guide](../../docs/s
 
 In one chaos run at a load of 150 on 32 cores, a sampled job with large state and one reducer went 32 s and then over 47 s with no refresh, beside eight other jobs.
 It has not been reproduced on a quiet machine.
-
-In one audit, with the store away, an `until_error` job that read a whole cached table ended as `stopped` at coverage 1, with right rows but no receipt.
-`coordinator/driver.rs` relabels a final answer whose files are unconfirmed. It has no test yet.
 
 In [the seventeenth audit](../audit/runs.md), at a load of 131, a program went 10.9 s without a refresh. A node was killed while the job was still recovering from the
 death of all nodes. The sixteenth saw the same. It has not been tried on a quiet machine.

@@ -369,3 +369,6 @@ fn overlaps(disjoint: &BTreeSet<Span>, span: &Span) -> bool {
     let last = disjoint.range(..Span { map: span.map, start: span.end, end: 0 }).next_back();
     last.is_some_and(|last| last.map == span.map && last.end > span.start)
 }
+
+#[cfg(test)]
+mod tests;
