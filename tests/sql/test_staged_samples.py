@@ -83,6 +83,12 @@ def test_stages_start_with_the_sample_and_count_each_record_once(cluster, oracle
     assert not uses_sample(run_and_check(cluster, oracle, sql, blocking=True, **IN_STAGES))
 
 
+def test_grouping_sets_of_many_recurring_groups_are_rolled_up_in_a_stage(cluster, oracle):
+    sql = f"SELECT payer, payer % 7 AS k, {TOTALS} FROM t GROUP BY CUBE (payer, payer % 7) ORDER BY 2, 1 DESC LIMIT 9"
+    assert "Roll up" in cluster.run("explain", sql, **IN_STAGES)
+    assert uses_sample(run_and_check(cluster, oracle, sql, **IN_STAGES))
+
+
 MEASURES = "count(*) AS n, sum(kg) AS kg, avg(kg) AS mean, sum(kg) / count(*) FILTER (WHERE kg > 30) AS ratio"
 SLOW = f"(SELECT * FROM t WHERE {DRAG})"
 MANY_SUMS = [f"sum(kg * (id % {modulus}))" for modulus in range(2, 42)]
@@ -106,6 +112,10 @@ CASES = {
     "a window over many groups": (
         f"""SELECT CASE WHEN id % 20 = 0 THEN 8 + payer ELSE depot END AS k, {MEASURES} FROM {SLOW} GROUP BY k
             QUALIFY row_number() OVER (PARTITION BY k % 8 ORDER BY k) = 1""",
+        IN_STAGES,
+    ),
+    "grouping sets that a stage rolls up": (
+        f"SELECT depot AS k, {MEASURES} FROM {SLOW} GROUP BY ROLLUP (depot, payer) HAVING grouping(depot, payer) = 1",
         IN_STAGES,
     ),
     # Two depots are only in `old`.

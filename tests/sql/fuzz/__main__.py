@@ -29,7 +29,7 @@ def main() -> int:
     parser.add_argument("--windows", const=windows.query, help="try window functions and their frames", **writer)
     clashes, groups = (partial(expand, name=name) for name in ("clashing", "over groups"))
     parser.add_argument("--clashes", const=clashes, help="try the binder, with names that look alike", **writer)
-    parser.add_argument("--groups", const=groups, help="try window functions over groups", **writer)
+    parser.add_argument("--groups", const=groups, help="try windows and grouping sets over groups", **writer)
     parser.add_argument("--cached", action="store_true", help="give the nodes enough memory for a cache of columns")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)

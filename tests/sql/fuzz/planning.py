@@ -1,4 +1,4 @@
-"""The grammar's forms for names that DataFusion would confuse, and for window functions over groups."""
+"""The grammar's forms for names that DataFusion would confuse, and for windows and grouping sets over groups."""
 
 PLANNING = {
     # Subqueries that will get no alias. Some of their columns are computed, and some are a table's own.
@@ -39,5 +39,8 @@ PLANNING = {
     "over groups": """2* SELECT k, j, n, rank() OVER (PARTITION BY k ORDER BY n <direction>) AS x FROM (<groups>) q;
         SELECT k, j, n, sum(n) OVER (PARTITION BY k) AS x FROM (<groups>) q;
         SELECT k, j, n FROM (<groups>) q QUALIFY rank() OVER (PARTITION BY j ORDER BY n, k) <= 2;
-        SELECT q.k, j, n, count(*) OVER (PARTITION BY b.m) AS x FROM (<groups>) q <join> v b ON q.k = b.k""",
+        SELECT q.k, j, n, count(*) OVER (PARTITION BY b.m) AS x FROM (<groups>) q <join> v b ON q.k = b.k;
+        2* SELECT k, m, grouping(k) AS x, <aggregate> AS y, <measure> AS n FROM t a GROUP BY <sets of keys>;
+        SELECT b.s, a.k, <aggregate> AS y FROM t a LEFT JOIN v b ON a.k = b.id GROUP BY CUBE (b.s, a.k)""",
+    "sets of keys": "ROLLUP (k, m); CUBE (m, k); GROUPING SETS ((k), (m), (k), ())",
 }

@@ -1,15 +1,18 @@
 //! Merges pages: aligns their keys once, and then merges each column by that alignment.
 
+use std::slice::from_ref;
+
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{concat, concat_batches};
 use arrow::datatypes::Int64Type;
 
 use super::alignment::Alignment;
+use super::column::Column;
 use super::error::failure;
 use super::observation_merge::Detail;
 use super::sparse::is_sparse;
 use super::state::State;
-use super::{Aggregation, arrange_keys, observation_merge};
+use super::{Aggregation, arrange_keys, hash, observation_merge};
 use crate::budget;
 use crate::error::Result;
 use crate::page::{HashRange, Page};
@@ -53,6 +56,21 @@ impl Aggregation {
         concat_batches(&self.schema, merged.iter().map(Page::batch)).map(Page::new).map_err(failure)
     }
 
+    /// Gives each group of `page` new `keys`, and merges those that then agree. The page may be of any aggregation with the
+    /// same calls, but must not be sparse.
+    pub fn regroup(&self, page: &Page, keys: &[ArrayRef]) -> Result<Page> {
+        if page.rows() == 0 {
+            return self.combine(&[]);
+        }
+        let stored = self.keys.iter().zip(keys).map(|(encoding, key)| Column::new(encoding, from_ref(key))?.all());
+        let (stored, old) = (stored.collect::<Result<Vec<_>>>()?, page.batch().columns());
+        let alignment = Alignment::of_rows(&hash::of_keys(&stored, page.rows()), &stored)?;
+        let states = &old[old.len() - (self.schema.fields().len() - 1 - keys.len())..];
+        let (renamed, columns) =
+            (self.page([&old[..1], &stored, states].concat())?, arrange_keys(&alignment, &stored)?);
+        self.merge_aligned(&[&renamed], alignment, columns, Detail::All)
+    }
+
     /// Whether rows can be taken out of the state again: it has only counts and sums, and counts each group's rows.
     pub fn can_subtract(&self) -> bool {
         let is_additive = |state: &State| matches!(state, State::Count(_) | State::Sum(_));
@@ -92,8 +110,19 @@ impl Aggregation {
     }
 
     fn merge_states(&self, pages: &[&Page], detail: Detail) -> Result<Page> {
+        let (alignment, columns) = self.align(pages)?;
+        self.merge_aligned(pages, alignment, columns, detail)
+    }
+
+    /// Adds the merged states of `pages` to the hash and key `columns`.
+    fn merge_aligned(
+        &self,
+        pages: &[&Page],
+        alignment: Alignment,
+        mut columns: Vec<ArrayRef>,
+        detail: Detail,
+    ) -> Result<Page> {
         let column = |index: usize| pages.iter().map(|page| page.batch().column(index)).collect::<Vec<_>>();
-        let (alignment, mut columns) = self.align(pages)?;
         let first_state = columns.len();
         for (place, state) in (first_state..).zip(&self.layout.states) {
             // A count of values that are never NULL shares its buffer with the count of rows. Merge that buffer only

@@ -136,9 +136,13 @@ impl Aggregation {
     /// A sum that does not fit its output type is a permanent failure. A partial sum may overflow where the whole does
     /// not, so a failure on incomplete state need not be the job's.
     pub fn evaluate(&self, page: &Page) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
-        let keys = self.keys.iter().zip(&page.batch().columns()[1..]).map(|(key, stored)| key.decode(stored));
         let values = self.layout.evaluations.iter().map(|call| call.evaluate(self.states(page)));
-        Ok((keys.collect::<Result<_>>()?, values.collect::<Result<_>>()?))
+        Ok((self.keys_of(page)?, values.collect::<Result<_>>()?))
+    }
+
+    /// The keys alone.
+    pub fn keys_of(&self, page: &Page) -> Result<Vec<ArrayRef>> {
+        self.keys.iter().zip(&page.batch().columns()[1..]).map(|(key, stored)| key.decode(stored)).collect()
     }
 
     /// What [`evaluate`](Self::evaluate) should give when no row qualified: SQL has one row of zeros and NULLs for an

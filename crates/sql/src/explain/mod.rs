@@ -37,6 +37,7 @@ pub(crate) fn describe(query: &Query, physical: &PhysicalPlan, plan: &Plan) -> R
         };
         lines.push(format!("\nStage {stage} ({} partitions, {when})", plan.reducers));
         lines.extend(stage_plan.relayed.iter().map(|input| format!("  Pass on {}", name(input))));
+        lines.extend(stage_plan.rolled_up.iter().map(|(input, _)| format!("  Roll up the groups of {}", name(input))));
         lines.extend(stage_plan.branches.iter().flat_map(of_branch).chain([of_output_mode(&stage_plan.output_mode)]));
     }
     match &physical.final_step {

@@ -141,6 +141,21 @@ impl Grouping {
         Ok(())
     }
 
+    /// A page for each grouping set, from a `page` of the same calls by all the sets' keys, which is `finest`.
+    pub(crate) fn roll_up<'a>(
+        &'a self,
+        finest: &Grouping,
+        page: Page,
+    ) -> Result<impl Iterator<Item = Result<Page>> + use<'a>> {
+        let Mode::Sets { key_types, sets, .. } = &self.mode else {
+            return Err(Error::refusal("an aggregate has no sets to roll up; please report this bug"));
+        };
+        let keys = finest.aggregation.keys_of(&page)?;
+        Ok(sets
+            .iter()
+            .map(move |set| Ok(self.aggregation.regroup(&page, &set.keys(&keys, key_types, page.rows())?)?)))
+    }
+
     /// Aggregates one batch into a page.
     pub(crate) fn page_of(&self, rows: &RowBatch) -> Result<Page> {
         let mut grouper = self.aggregation.grouper();

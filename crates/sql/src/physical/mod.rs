@@ -74,6 +74,8 @@ pub(crate) struct StagePlan {
     /// The inputs that are copied into this stage's output. Each is part of a `UNION`, to which the maps or an earlier
     /// stage have already applied the same output mode.
     pub relayed: Vec<Input>,
+    /// The state of an aggregate by all the keys of the output's grouping sets, from which this stage makes that of each set.
+    pub rolled_up: Option<(Input, Aggregate)>,
     pub output_mode: OutputMode,
     pub cuts: Cuts,
 }
@@ -245,11 +247,12 @@ impl PhysicalPlan {
 
 impl StagePlan {
     pub(crate) fn new(branches: Vec<Branch>, output_mode: OutputMode) -> StagePlan {
-        StagePlan { branches, relayed: Vec::new(), output_mode, cuts: Cuts::All }
+        StagePlan { branches, relayed: Vec::new(), rolled_up: None, output_mode, cuts: Cuts::All }
     }
 
     fn inputs(&self) -> Result<Vec<Input>> {
         let mut inputs = self.relayed.clone();
+        inputs.extend(self.rolled_up.as_ref().map(|(input, _)| *input));
         let mut plans = Vec::from_iter(self.output_mode.plan());
         for branch in &self.branches {
             plans.extend(branch.operators.iter().map(|operator| &operator.plan));

@@ -68,6 +68,15 @@ impl SqlStage {
         if self.stage_plan.cuts == Cuts::Last && context.is_early() {
             return Ok(Box::new(relayed.into_iter().flatten()));
         }
+        if let (Some((input, finest)), Some(sets)) = (&self.stage_plan.rolled_up, &self.grouping) {
+            let finest = Grouping::new(finest, self.observes)?;
+            return Ok(Box::new(context.read(*input)?.flat_map(move |page| -> Pages<'_> {
+                match page.and_then(|page| Ok(sets.roll_up(&finest, page)?)) {
+                    Ok(pages) => Box::new(pages.map(|page| Ok(page?))),
+                    Err(failure) => Box::new(std::iter::once(Err(failure))),
+                }
+            })));
+        }
         let best = match &self.stage_plan.output_mode {
             OutputMode::Gather(sort_spec, most) => Some((sort_spec.order()?, *most)),
             _ => None,

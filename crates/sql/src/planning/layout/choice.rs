@@ -10,13 +10,14 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_compute::Page;
 use firstlight_model::{Options, Plan};
 
+use super::grouping_sets::{finest_aggregate, pays_to_roll_up};
 use super::value_lists::{VALUE, counted_values, ranked_values};
 use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::language::count_distinct::may_have_long_lists;
-use crate::operators::{Grouping, Operator, Pipeline, ScanPath, Sink, shared_partition_keys};
+use crate::operators::{Grouping, Operator, Pipeline, ScanPath, SharedInput, Sink, shared_partition_keys};
 use crate::planning::sample::{PlanningSample, within_work_limit};
 
 /// The most distinct values that one group may list. Capture-recapture overcounts values that recur only in nearby
@@ -150,10 +151,30 @@ fn fit_without_stages(plan: &LogicalPlan, split: Option<&PlanSplit>, options: &O
     if !broadcast.iter().all(|path| SizeLimits::of(options).holds_in_one_stage(path))
         || union_scan(plan, options)?.is_some_and(|scan| scan.needs_stages)
         || split.is_some_and(|split| overloads_window(&split.path, options))
+        || split.map_or(Ok(false), |split| is_better_rolled_up(plan, split, options))?
     {
         return Ok(Fit::Nothing);
     }
     split.map_or(Ok(Fit::Everything), |split| fit_on_coordinator(plan, split, options))
+}
+
+/// Whether a stage should make [the grouping sets](super::grouping_sets) of the first aggregate.
+fn is_better_rolled_up(plan: &LogicalPlan, split: &PlanSplit, options: &Options) -> Result<bool> {
+    let limits = SizeLimits::of(options);
+    let Some(finest) = split.grouping.as_ref().and_then(|node| finest_aggregate(node, limits)) else {
+        return Ok(false);
+    };
+    let rows = split.path.rows_in(&split.needed_blocks()?);
+    // Stages would cost any other query its estimates.
+    let keeps_estimates = split.is_estimated()
+        && lists(&finest).next().is_none()
+        && split.on_coordinator.iter().all(|operator| SharedInput::of(&operator.plan).is_none())
+        && !may_overload_coordinator(split, options)?;
+    if rows <= limits.rows_in_stages() || !keeps_estimates {
+        return Ok(false);
+    }
+    let look = || PlanningSample::of(plan)?.map_or(Ok(0), |it| count_groups(&it, &finest, |page| Ok(page.clone())));
+    Ok(within_work_limit(look)?.is_some_and(|groups| pays_to_roll_up(groups, rows, limits)))
 }
 
 fn fit_on_coordinator(plan: &LogicalPlan, split: &PlanSplit, options: &Options) -> Result<Fit> {

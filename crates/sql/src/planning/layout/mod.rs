@@ -2,8 +2,8 @@
 //! `journal/19-sql-stages.md` for the design.
 //!
 //! [`choice`] makes the decisions that need a look at the data. [`query`] picks the sampled table and the final step, and
-//! [`planner`] walks the plan bottom-up, with [`joins`], [`small_sides`], [`top_ranks`], [`aggregates`] and [`value_lists`]
-//! for the harder nodes. [`side_estimates`] gives estimates to some plans whose stages go on past their aggregate. Before
+//! [`planner`] walks the plan bottom-up, with [`joins`], [`small_sides`], [`top_ranks`], [`aggregates`], [`value_lists`]
+//! and [`grouping_sets`] for the harder nodes. [`side_estimates`] gives estimates to some plans whose stages go on past their aggregate. Before
 //! all that, [`united_aggregates`] may rewrite a union of aggregates, or [`united_totals`] a row of totals, as a
 //! [`shared_aggregate`].
 //!
@@ -12,6 +12,7 @@
 
 mod aggregates;
 pub(super) mod choice;
+mod grouping_sets;
 mod joins;
 mod planner;
 mod pushdown;

@@ -327,7 +327,7 @@ impl Planner {
         Ok(self.add(StagePlan::new(fragment.branches, output_mode)))
     }
 
-    fn add(&mut self, stage_plan: StagePlan) -> StageId {
+    pub(super) fn add(&mut self, stage_plan: StagePlan) -> StageId {
         self.stages.push(stage_plan);
         self.stages.len() as StageId - 1
     }

@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::{Input, Options};
 
 use super::choice::{Choices, may_overload_coordinator, sampled_path, union_scan};
+use super::grouping_sets::finest_aggregate;
 use super::planner::{Fragment, Planner, Relation};
 use super::side_estimates::add_estimates;
 use crate::analysis::size_limits::SizeLimits;
@@ -16,7 +17,7 @@ use crate::error::{Error, Result};
 use crate::operators::limits::MAX_ROWS;
 use crate::operators::{Operator, RowLimit, ScanPath, has_subquery, placeholder, with_inputs};
 use crate::physical::{
-    Branch, BranchSource, FinalStep, OutputMode, PhysicalPlan, Reduction, RowOrder, RowOutput, SortSpec,
+    Branch, BranchSource, FinalStep, OutputMode, PhysicalPlan, Reduction, RowOrder, RowOutput, SortSpec, StagePlan,
 };
 
 /// Lays out any batch query. It reads no data.
@@ -119,6 +120,16 @@ impl Planner {
         sampled: &[usize],
         split: &PlanSplit,
     ) -> Result<(Input, Aggregate)> {
+        if let LogicalPlan::Aggregate(sets) = aggregate
+            && let Some(finest) = finest_aggregate(sets, self.size_limits)
+        {
+            let (groups, finest) = self.estimated_aggregate(&LogicalPlan::Aggregate(finest), sampled, split)?;
+            let mut sets = sets.clone();
+            sets.input = finest.input.clone();
+            let stage_plan = StagePlan::new(Vec::new(), OutputMode::Observe(sets.clone(), split.joint_calls()));
+            let stage = self.add(StagePlan { rolled_up: Some((groups, finest)), ..stage_plan });
+            return Ok((Input::Partitioned(stage), sets));
+        }
         self.estimates = true;
         let groups = self.relation(aggregate, Some(sampled))?.into_fragment();
         let (Some(BranchSource::Groups(state, node)), Some((_, mapped))) =
