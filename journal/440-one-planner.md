@@ -18,6 +18,9 @@ A plan within keys has its own short path.
 
 **The check.** 700 random queries of seven grammars had the same `EXPLAIN` from the old and the new build, but for the wording of the scan.
 
+**The cost.** 700 `EXPLAIN`s of a total took 2.72 CPU-seconds before and 2.76 after, with the builds taking turns to go first. With the new one always second, it took 4 to 7% more, on three simple
+queries. The machine was overloaded, and only the new build was incremental. A profile puts 0.8 points in our own crate, which now copies the operators into a physical plan.
+
 ## No limit of processor time
 
 The forecast, the look of a plan within keys and a continuous query's trial load now have [the limit of work](363-limiting-the-planner-by-work.md). A forecast that has used half of it goes on from the blocks

@@ -198,6 +198,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 363 [Limiting the planner by work](363-limiting-the-planner-by-work.md)
 - 440 [One planner](440-one-planner.md)
 - 441 [Binding once](441-binding-once.md)
+- 442 [Four slow queries](442-four-slow-queries.md)
 
 ## Tests and audits
 

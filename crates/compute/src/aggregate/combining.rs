@@ -62,7 +62,9 @@ impl Aggregation {
         if page.rows() == 0 {
             return self.combine(&[]);
         }
-        let stored = self.keys.iter().zip(keys).map(|(encoding, key)| Column::new(encoding, from_ref(key))?.all());
+        let rows = Vec::from_iter(0..page.rows() as u32);
+        let stored =
+            self.keys.iter().zip(keys).map(|(encoding, key)| Column::new(encoding, from_ref(key))?.take(&rows));
         let (stored, old) = (stored.collect::<Result<Vec<_>>>()?, page.batch().columns());
         let alignment = Alignment::of_rows(&hash::of_keys(&stored, page.rows()), &stored)?;
         let states = &old[old.len() - (self.schema.fields().len() - 1 - keys.len())..];
