@@ -21,6 +21,7 @@ from psycopg import errors
 
 from support import data, endless
 from support.cluster import Cluster, running_cluster
+from support.pause_points import held_in_scan
 from support.processes import freeze, kill, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -317,10 +318,11 @@ def test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port(firstlight, 
         sql = endless.SQL.replace("60", "10")
         with connect(cluster) as db, ThreadPoolExecutor() as pool:
             exact = db.execute(endless.QUICK_SQL).fetchall()
-            query = pool.submit(db.execute, sql)
-            (job,) = wait_until(lambda: [it for it in running(cluster, 1) if it["coverage"]], "an estimate")
-            assert job["coordinator"] == first.id
-            freeze(first.pid)
+            with held_in_scan(95) as pause:
+                query = pool.submit(db.execute, sql.replace("FROM", f"{pause} FROM"))
+                (job,) = wait_until(lambda: [it for it in running(cluster, 1) if it["coverage"]], "an estimate")
+                assert job["coordinator"] == first.id
+                freeze(first.pid)
             progress = f"/v1/jobs/{job['job']}"
             wait_until(lambda: cluster.nodes[1].api.json("GET", progress)["takeovers"], "an successor")
             os.kill(first.pid, signal.SIGCONT)

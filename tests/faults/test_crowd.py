@@ -4,6 +4,7 @@ from support import endless
 from support.cluster import running_cluster
 from support.events import final, parse_event
 from support.oracle import Oracle
+from support.pause_points import held_in_scan
 from support.processes import kill, memory_bytes
 from support.promises import assert_promises_kept
 
@@ -21,10 +22,12 @@ def test_a_job_of_6000_maps_and_200_reducers_is_exact_through_a_kill(firstlight,
         assert max(memory_bytes(node.pid, "RssAnon") for node in cluster.nodes) < IDLE_BYTES_MAX
         cluster.add_tables(endless_tables)
         options = {"maps": 6000, "reducers": 200, "format": "jsonl"}
-        with cluster.firstlight.start("sql", SQL, cluster=cluster.urls, **options) as client:
+        with held_in_scan(95) as pause:
+            client = cluster.firstlight.start("sql", f"{SQL} {pause}", cluster=cluster.urls, **options)
             stream = map(parse_event, client.stdout)
             events = [next(stream), endless.next_estimate(stream)]
             kill(next(node.pid for node in cluster.nodes if node.id != events[0]["coordinator"]))
+        with client:
             events += stream
     assert_promises_kept(events, SQL, Oracle(endless_tables, threads=2))
     assert final(events)["stats"]["partitions_rebuilt"] >= 200 // NODES

@@ -186,13 +186,15 @@ def test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample(own_clus
     cluster = own_cluster
     cluster.add_sampled_table("t", small, "1/2")
     files = sample_files(cluster)
-    job = cluster.api.json("POST", "/v1/jobs", work | {"receipt": True, "every": "10ms", "reducers": 3})["job"]
-    watcher = cluster.nodes[1].api.watch(job)
-    events = [next(watcher), next(event for event in watcher if event["type"] == "estimate")]
-    assert events[1]["coverage"] < 1
-    # The receipts are checked against the files as they were.
-    events[0]["plan"]["sample"] = [str(file.rename(tmp_path / f"{place}.parquet")) for place, file in enumerate(files)]
-    kill(cluster.nodes[0].pid)
+    with held_in_scan(95) as pause:
+        held = {"sql": f"{work['sql']} {pause}"} if "sql" in work else work
+        job = cluster.api.json("POST", "/v1/jobs", held | {"receipt": True, "every": "10ms", "reducers": 3})["job"]
+        watcher = cluster.nodes[1].api.watch(job)
+        events = [next(watcher), next(event for event in watcher if event["type"] == "estimate")]
+        assert events[1]["coverage"] < 1
+        # The receipts are checked against the files as they were.
+        events[0]["plan"]["sample"] = [str(file.rename(tmp_path / f"{at}.parquet")) for at, file in enumerate(files)]
+        kill(cluster.nodes[0].pid)
     # The receipt of a query that also reads its table whole cannot be recomputed.
     recomputed = int(not events[0]["plan"].get("also_whole"))
     assert_promises_kept([*events, *watcher], sql, Oracle({"t": small}, threads=2), recomputed_at_least=recomputed)

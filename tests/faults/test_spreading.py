@@ -18,9 +18,10 @@ NODES, KEPT, ROWS = 4, 8, 40_000
 
 
 @pytest.fixture
-def crowded(firstlight, tmp_path) -> Iterator[Cluster]:
+def crowded(firstlight, tmp_path, request) -> Iterator[Cluster]:
     """Its first node has all the jobs that it keeps for itself."""
-    with running_cluster(firstlight, tmp_path, nodes=NODES, threads=1) as cluster, held_in_scan(50) as comment:
+    options = {"nodes": NODES, "threads": 1, "node_options": getattr(request, "param", ())}
+    with running_cluster(firstlight, tmp_path, **options) as cluster, held_in_scan(50) as comment:
         rows = data.select(f"SELECT range AS x FROM range({ROWS})")
         cluster.add_tables({"t": data.write_parquet(tmp_path / "t.parquet", rows, block_rows=1000)})
         for _ in range(KEPT):
@@ -35,6 +36,8 @@ def ask(cluster: Cluster, number: int, comment: str = "") -> str:
     return events[0]["coordinator"]
 
 
+# A node that is late for a moment rightly misses its turn, so none may be taken for that.
+@pytest.mark.parametrize("crowded", [("--timeout-scale=50",)], ids=["patient"], indirect=True)
 def test_a_busy_node_passes_submits_to_each_member_in_turn(crowded):
     assert Counter(ask(crowded, number) for number in range(12)) == {node.id: 3 for node in crowded.nodes}
     assert len({crowded.api.submit("SELECT 1", idempotency_key="once") for _ in range(NODES)}) == 1

@@ -67,7 +67,9 @@ def test_the_honesty_gate(cluster, tables, names):
     for seed in range(GATE_RUNS):
         add(cluster, tables, "id", seed)
         for name, truth in truths.items():
-            events = cluster.api.run(f"{truth.query.sql} {between_cuts(2)}", every="10ms", reducers=1 + seed % 3)
+            events = cluster.api.run(
+                f"{truth.query.sql} {between_cuts(2)}", seed=seed, every="10ms", reducers=1 + seed % 3
+            )
             first = first_with_intervals(events)
             assert first["basis"] == "rows", name
             assert not first.get("so_far"), name

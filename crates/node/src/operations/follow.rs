@@ -9,6 +9,7 @@
 //! [`Failover`] decides when to doubt a coordinator, and where to subscribe next.
 
 use std::collections::BTreeSet;
+use std::iter::repeat_n;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -119,13 +120,14 @@ impl Followers {
         })
     }
 
-    /// The job's state, read linearizably. A job that was just submitted has none yet, so this waits about a second.
+    /// The job's state, read linearizably. A job that was just submitted has none yet, so this waits for it: for five
+    /// seconds, which outlasts a write that times out and its retry.
     pub(crate) async fn current_job_state(&self, job: &Job) -> Result<JobState, Failure> {
-        for _ in 0..100 {
+        for pause_ms in repeat_n(10, 100).chain(repeat_n(200, 20)) {
             if let Some(job_state) = self.records.job_state(job.id).await? {
                 return Ok(job_state.value);
             }
-            sleep(Duration::from_millis(10)).await;
+            sleep(Duration::from_millis(pause_ms)).await;
         }
         Err(Failure::Transient(format!("job {} is waiting for a coordinator; try again", job.id)))
     }
