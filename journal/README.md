@@ -49,6 +49,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 233 [The rush again, on a quiet machine](233-the-rush-again.md)
 - 380 [The rush and twice the capacity, against the release](380-the-release-against-its-successor.md)
 - 381 [Two full runs of the tests](381-two-full-runs-of-the-tests.md)
+- 460 [What the tests waited for, and where they raced](460-what-the-tests-waited-for.md)
 - 340 [Shared scans, with no common order](340-shared-scans.md)
 - 341 [Sixteen-bit codes, and what a job and a chunk cost](341-codes-and-tiles.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)

@@ -65,15 +65,19 @@ def endless_tables(made_once) -> Tables:
 
 
 @pytest.fixture(scope="session")
-def cluster_on(firstlight, tmp_path_factory) -> Iterator[Callable[[str], Cluster]]:
+def cluster_on(firstlight, tmp_path_factory, request) -> Iterator[Callable[[str], Cluster]]:
     """This worker's four nodes on a store. They start when they are first asked for.
 
-    They run thousands of jobs, each cut of which is synced, so on a disk they would slow every other test down."""
+    They run thousands of jobs, each cut of which is synced, so on a disk they would slow every other test down.
+    Measured tests alone get the disk, as users do."""
+    is_measured = all(test.get_closest_marker("measured") for test in request.session.items)
     with ExitStack() as stack:
 
         @cache
         def cluster_on(store: str) -> Cluster:
-            folder = stack.enter_context(in_memory_if_roomy(tmp_path_factory.mktemp(store)))
+            folder = tmp_path_factory.mktemp(store)
+            if not is_measured:
+                folder = stack.enter_context(in_memory_if_roomy(folder))
             return stack.enter_context(running_cluster(firstlight, folder, store, nodes=4, threads=2, memory="1GiB"))
 
         yield cluster_on

@@ -6,8 +6,8 @@
 | Wrong answers | 199 | 0 |
 | Crashes and hangs | 51 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 118 | 21 |
-| **All** | 427 | 22 |
+| Other broken promises | 119 | 21 |
+| **All** | 428 | 22 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -436,6 +436,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [pyarrow cannot read `date_bin` of a `TIMESTAMP` whose origin is `now()` or `to_timestamp(n)`](sql-date-bin-has-an-unreadable-zone.md) | fixed | new |
 | [`SELECT DISTINCT year(t) ... ORDER BY year(t)` is refused](sql-distinct-sort-refused.md) | fixed | new |
 | [An early answer with a large `OFFSET` can run its job out of memory](sql-early-answer-with-a-large-offset.md) | fixed | new |
+| [An early answer with a large second aggregate can run its coordinator out of memory, and so fail the job](sql-early-second-aggregate-fails-its-job.md) | fixed | new |
 | [A select list with `unnest` cannot be sorted by a column that it does not show](sql-hidden-sort-key-of-unnest.md) | **open** | new |
 | [`//` of a fraction by zero is infinity where DuckDB fails, and `//` of a `HUGEINT` of over 35 digits fails needlessly](sql-integer-division-at-its-edges.md) | fixed | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |

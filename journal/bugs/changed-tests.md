@@ -197,3 +197,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_commands.py` and `test_shell.py::test_ctrl_c_keeps_the_estimate_and_the_shell` demanded that a shared cluster run no job at all, and have one line with `endless` in its list of tables. An earlier test's job, or the retry of a sample's build, could fail them. They first end the jobs that users have left, and then demand that no user's job runs. Awaiting a second reader.
 - `tests/faults/test_large_state.py::test_refreshes_that_add_little_to_the_state_are_the_answers_for_their_cuts` needs two estimates, and had three. Its job also pauses between cuts, with the same query and checks. Awaiting a second reader.
 - `tests/conftest.py`: the shared clusters, whose nodes no test harms, [live in memory](../460-what-the-tests-waited-for.md). Every cluster that a test starts stays on the disk. Awaiting a second reader.
+- `tests/faults/test_crowd.py`, the two queries of `test_sample_faults.py::test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample` and `tests/api/test_postgres.py::test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port` raced the end of a job of a few seconds or less. Its last twentieth now waits until the fault has struck. The filters, the moment of the fault and the checks are the same. Awaiting a second reader.
+- `tests/faults/test_spreading.py::test_a_busy_node_passes_submits_to_each_member_in_turn` has no fault, and demands exact turns, which a node that is briefly overdue rightly misses. Its nodes have `--timeout-scale=50`. The gate of `tests/sql/test_within_keys.py` gives each job a seed, as the other gates do. Awaiting a second reader.

@@ -52,5 +52,5 @@ def test_refreshes_that_add_little_to_the_state_are_the_answers_for_their_cuts(f
     sql = f"SELECT n, count(*) AS keys, avg(v) AS v FROM ({inner}) GROUP BY n"
     with running_cluster(firstlight, tmp_path, nodes=2, threads=1) as cluster:
         cluster.add_tables(tables)
-        events = cluster.api.run(f"{sql} {between_cuts(10)}", receipt=True, every="100ms", reducers=2)
+        events = cluster.api.run(f"{sql} {between_cuts(5)}", receipt=True, every="100ms", reducers=2)
     assert_promises_kept(events, sql, Oracle(tables), recomputed_at_least=2)

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 IN_MEMORY = Path("/dev/shm")
-FREE_BYTES_MIN = 8 << 30
+FREE_BYTES_MIN = 32 << 30
 
 
 def found_below(folder: Path, pattern: str) -> list[Path]:

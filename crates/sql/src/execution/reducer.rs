@@ -25,6 +25,8 @@ use crate::operators::{Grouping, Pipeline, RowBatch};
 
 /// All the partitions' state of a second aggregate may take one of this many parts of a node's memory.
 const NODE_PARTS_FOR_REGROUPED: u32 = 4;
+/// The same for an early answer. Merging takes three times the state, and running out of memory for that would fail the job.
+const NODE_PARTS_FOR_EARLY_REGROUPED: u32 = 8;
 /// However many the partitions, each may take the share of one in this many, since a few large groups fall unevenly.
 const UNEVEN_PARTITIONS_MAX: u32 = 32;
 /// The rows that an early answer skips may take one of this many parts.
@@ -67,7 +69,7 @@ impl Reducer {
                 None => best.offer(rows, Ok),
             })?;
             self.check_size(best.held_bytes)?;
-            self.check_regrouped(&regrouped)?;
+            self.check_regrouped(&regrouped, exact)?;
             if !exact {
                 self.check_skipped(&best)?;
             }
@@ -150,6 +152,7 @@ impl Reducer {
             let (keys, values) = sample.evaluate(&grouping.aggregation, &page)?;
             let groups = RowBatch::new([keys, values].concat(), page.rows());
             self.pipeline.run(groups, &mut |rows| regrouping.fold(&mut scaled, &rows))?;
+            self.check_regrouped(&scaled, false)?;
             if receipt {
                 self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| regrouping.fold(&mut plain, &rows))?;
             }
@@ -180,8 +183,8 @@ impl Reducer {
 
     /// Fails if the coordinator could not hold as much of a second aggregate's state from every partition. Partial results
     /// arrive there outside any query's budget, so they must be stopped here.
-    fn check_regrouped(&self, pages: &[Page]) -> Result<()> {
-        let of_node = self.share_of_node(NODE_PARTS_FOR_REGROUPED);
+    fn check_regrouped(&self, pages: &[Page], exact: bool) -> Result<()> {
+        let of_node = self.share_of_node(if exact { NODE_PARTS_FOR_REGROUPED } else { NODE_PARTS_FOR_EARLY_REGROUPED });
         if pages.iter().map(used_bytes).sum::<u64>() <= of_node.min(self.max_bytes as u64) {
             return Ok(());
         }
