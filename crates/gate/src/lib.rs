@@ -42,8 +42,10 @@ pub enum Priority {
     /// Results, and the small requests that a client is waiting for.
     #[default]
     Result,
-    /// The blocks of a job that has no usable estimate yet, or that is recovering.
+    /// The blocks of a job that has no usable estimate yet.
     FirstBlocks,
+    /// The blocks that a later refresh waits for. In a recovery there may be thousands.
+    AwaitedBlocks,
     /// The rest of a scan, and other large transfers.
     Bulk,
     /// Checkpoints and garbage collection.

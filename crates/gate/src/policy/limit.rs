@@ -72,6 +72,11 @@ impl Limit {
         admits
     }
 
+    /// Whether so many recent attempts have failed that the service seems to be shedding load.
+    pub(super) fn is_shedding(&self) -> bool {
+        self.failure_share > FAILURE_SHARE_MAX
+    }
+
     /// The gate has been idle, so a high limit is out of date. Many nodes would otherwise start a job with a burst.
     pub(super) fn on_restart(&mut self) {
         self.value = self.value.min(self.settings.initial_limit);
@@ -111,7 +116,7 @@ impl Limit {
 
     /// The factor by which the round that has just ended changes the limit.
     fn scale(&self) -> f64 {
-        if self.round.has_failure && self.failure_share > FAILURE_SHARE_MAX {
+        if self.round.has_failure && self.is_shedding() {
             return 1.0 / SCALE_MAX;
         }
         let Some((delay, base)) = self.round.least_delay.zip(self.base_delay) else { return 1.0 };

@@ -31,6 +31,12 @@ const IN_FLIGHT_BYTES_MAX: u64 = 64 << 20;
 /// otherwise hold for many seconds.
 const PLACES_FOR_RESULTS: usize = 2;
 
+/// Each request that is less urgent than first blocks earns a *pass*, up to this many. With one, a more urgent request need not
+/// wait for a limit that those have pushed down. So passes at most double the load, and add none if all requests are urgent.
+const PASSES_MAX: u32 = 32;
+/// No pass is used while this many requests are in flight.
+const PLACES_WITH_PASSES: usize = 6;
+
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
@@ -77,6 +83,7 @@ pub struct Policy {
     admitted: usize,
     admitted_bytes: u64,
     admitted_results: usize,
+    passes: u32,
     /// When the newest attempt that has been answered was sent. It has overtaken any older one that is still in flight.
     newest_answered: Time,
     silence: Option<Silence>,
@@ -130,6 +137,7 @@ impl Policy {
             admitted: 0,
             admitted_bytes: 0,
             admitted_results: 0,
+            passes: 0,
             newest_answered: Time::ZERO,
             silence: None,
             last_active: Time::ZERO,
@@ -208,6 +216,17 @@ impl Policy {
             && self.limit.admits(now, self.admitted_results)
             && let Some(id) = self.queue.pop_most_urgent()
         {
+            self.admit(now, id);
+        }
+        while self.queue.first_priority().is_some_and(|priority| priority <= Priority::FirstBlocks)
+            && self.passes > 0
+            && self.admitted < PLACES_WITH_PASSES
+            && self.admitted_bytes < IN_FLIGHT_BYTES_MAX
+            && !self.limit.is_shedding()
+            && !self.is_away(now)
+            && let Some(id) = self.queue.pop_most_urgent()
+        {
+            self.passes -= 1;
             self.admit(now, id);
         }
         std::mem::take(&mut self.decisions)
@@ -342,6 +361,7 @@ impl Policy {
             self.admitted_bytes += request.bytes;
             self.admitted_results += usize::from(request.urgency.priority == Priority::Result);
         }
+        self.passes = PASSES_MAX.min(self.passes + u32::from(request.urgency.priority > Priority::FirstBlocks));
         self.in_flight.insert(id);
         self.send(now, id);
     }

@@ -231,3 +231,20 @@ fn results_do_not_wait_for_uploads_that_hold_all_the_room() {
     let results = [(); 3].map(|()| policy.submit(ms(1), read(Priority::Result)));
     assert_eq!(Vec::from_iter(policy.poll(ms(1)).into_iter().map(|(id, _)| id)), results[..2]);
 }
+
+/// As after the loss of many nodes, when every exact scan fetches their blocks.
+#[test]
+fn first_blocks_do_not_wait_out_the_pauses_of_a_store_that_scans_have_saturated() {
+    let (mut cluster, mut service) = (Cluster::acquainted(400, 8, SETTINGS), first_come_first_served(400, ms(20)));
+    cluster.run(30, &mut service);
+    let mut seconds_for_eight = |priority: Priority| {
+        let (began, blocks) = (cluster.now, [(); 8].map(|()| cluster.nodes[7].submit(cluster.now, read(priority))));
+        while blocks.iter().any(|id| cluster.nodes[7].requests.contains_key(id)) {
+            cluster.run(1, &mut service);
+        }
+        (cluster.now - began).as_secs()
+    };
+    let waits = [Priority::FirstBlocks, Priority::AwaitedBlocks].map(&mut seconds_for_eight);
+    println!("with passes, and without: {waits:?} s");
+    assert!(waits[0] <= 2 && waits[1] > 4);
+}

@@ -89,10 +89,12 @@ impl WorkerDriver {
         let plan = self.prefetcher.plan(|count| worker.upcoming(count), |chunk| self.shared_scan.fetch(program, chunk));
         if !plan.fetches.is_empty() {
             worker.on_remote_reads();
-            let is_opening = matches!(worker.assignment().phase, Phase::Opening { .. }) && priority == MapPriority::Due;
-            let is_awaited = is_opening || worker.awaited_mapping() == AwaitedMapping::Next;
-            let is_urgent = is_awaited && !self.scope.job.spec.is_upkeep;
-            let priority = if is_urgent { Priority::FirstBlocks } else { Priority::Bulk };
+            let priority = match worker.assignment().phase {
+                _ if self.scope.job.spec.is_upkeep => Priority::Bulk,
+                Phase::Opening { .. } if priority != MapPriority::Ahead => Priority::FirstBlocks,
+                _ if worker.awaited_mapping() == AwaitedMapping::Next => Priority::AwaitedBlocks,
+                _ => Priority::Bulk,
+            };
             let this = self.clone();
             self.spawn(async move { this.prefetcher.fetch(plan.fetches, priority, || this.poll()).await });
         }
