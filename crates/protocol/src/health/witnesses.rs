@@ -9,11 +9,18 @@ use firstlight_model::{NodeId, mix};
 /// How many nodes are asked.
 const WITNESSES: usize = 7;
 
+/// If most witnesses leave this many summonses unanswered, this node is probably cut off.
+const UNANSWERED_MAX: u32 = 5;
+/// Links then heal one by one, so it summons them this many more times before it trusts the suspect's silence.
+const SUMMONSES_AFTER_HEALING: u32 = 10;
+
 /// The testimony gathered about one quiet peer. It is dropped as soon as that peer is heard.
 #[derive(Default)]
 pub(super) struct Inquiry {
     /// The nodes that were last asked, and whether each finds the peer silent too, once it has replied.
     testimony: BTreeMap<NodeId, Option<bool>>,
+    unanswered: u32,
+    summonses_owed: u32,
 }
 
 impl Inquiry {
@@ -23,6 +30,13 @@ impl Inquiry {
         witnesses.sort_by_cached_key(|node| mix(suspect.seat.into(), node.seat.into()));
         witnesses.truncate(WITNESSES);
         self.testimony = witnesses.iter().map(|&node| (node, self.testimony.get(&node).copied().flatten())).collect();
+        if self.has_quorum() {
+            self.summonses_owed = self.summonses_owed.saturating_sub(1);
+        } else if self.unanswered < UNANSWERED_MAX {
+            self.unanswered += 1;
+        } else {
+            self.summonses_owed = SUMMONSES_AFTER_HEALING;
+        }
         witnesses
     }
 
@@ -32,7 +46,29 @@ impl Inquiry {
 
     /// Whether most witnesses have replied, which shows that this node is not cut off, and one of them agrees.
     pub(super) fn is_conclusive(&self) -> bool {
-        let replies = || self.testimony.values().flatten();
-        2 * replies().count() > self.testimony.len() && replies().any(|&is_silent| is_silent)
+        self.has_quorum() && self.summonses_owed == 0 && self.testimony.values().any(|&said| said == Some(true))
+    }
+
+    fn has_quorum(&self) -> bool {
+        2 * self.testimony.values().flatten().count() > self.testimony.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::fixtures::node;
+
+    #[test]
+    fn nodes_that_were_cut_off_together_give_the_suspect_time_after_the_healing() {
+        let further_summonses = |while_cut_off: usize| {
+            let mut inquiry = Inquiry::default();
+            let summon = |inquiry: &mut Inquiry| drop(inquiry.summon(node(0), (1..4).map(node)));
+            (0..=while_cut_off).for_each(|_| summon(&mut inquiry));
+            inquiry.on_testimony(node(1), true);
+            inquiry.on_testimony(node(2), false);
+            std::iter::from_fn(|| (!inquiry.is_conclusive()).then(|| summon(&mut inquiry))).take(100).count()
+        };
+        assert_eq!([0, 2, 20].map(further_summonses), [0, 0, 10]);
     }
 }
