@@ -9,7 +9,7 @@ import multiprocessing
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from http.client import HTTPException
 from typing import Literal
 
@@ -19,7 +19,10 @@ from support.events import ENDINGS, Recording, parse_event
 
 # Time for every analyst to receive the start time and go back to sleep.
 COUNTDOWN_S = 0.5
-# Like the real client, an analyst that receives nothing for this long tries the next node.
+# The real clients turn to the next node after 1.5 or 2 s of silence.
+FIRST_SILENCE_S = 2
+# Unlike them, an analyst here abandons the first request. So after a few it waits longer, or a slow submit could never end.
+BRIEF_TRIES = 3
 SILENCE_S = 5
 GIVE_UP_S = 600
 RETRY_AFTER_S = 1
@@ -112,6 +115,7 @@ class Conversation:
         self.recording = Recording([], [])
         self.is_satisfied = ask.habit == "waits"
         self.cancelled_s: float | None = None
+        self.tries = 0
 
     def hold(self) -> tuple[Recording, float | None, float]:
         time.sleep(max(0.0, self.submitted - time.monotonic()))
@@ -156,6 +160,9 @@ class Conversation:
             time.sleep(SILENCE_S)
 
     def _open(self, api: Api):
+        self.tries += 1
+        if self.tries <= BRIEF_TRIES:
+            api = replace(api, silence_s=FIRST_SILENCE_S)
         if not self.recording.lines:
             request = {"sql": self.ask.truth.query.sql, **self.ask.options}
             return api.open("POST", "/v1/jobs?follow=true", request, {"Idempotency-Key": self.key})
