@@ -64,7 +64,7 @@ pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict,
 pub use follower::{Failover, Floor, Reconnect};
 pub use health::peers::is_large_cluster;
 pub use health::{
-    CpuShare, Detector, Findings, Health, HealthMessage, Liveness, NodeVerdict, Reason, Remedy, TICK, Timeouts,
+    CpuShare, Detector, Findings, Health, HealthMessage, Liveness, NodeVerdict, Reason, Remedy, Roster, TICK, Timeouts,
     VerdictLog, Vitals, Watchlist,
 };
 pub use job_state::{

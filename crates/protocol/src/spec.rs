@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use firstlight_model::{Chunk, Continuous, Label, Plan, Scan, StageGraph, Work};
 
-use crate::{Commit, Phase};
+use crate::{Commit, Phase, is_large_cluster};
 
 /// Nearly every estimate is good long before this many chunks are in.
 const FIRST_RANKS: u32 = 2048;
@@ -12,6 +12,9 @@ const FIRST_RANKS: u32 = 2048;
 /// While a job waits for an answer from its sample, spare time is spent on ranks up to this many times its horizon. That
 /// is about what a few idle nodes map in the meantime, so a job that is alone does not stall.
 const RUN_AHEAD: u32 = 8;
+
+/// On a large cluster, a scan with at most this many chunks for each node takes less time to map than a round's messages do.
+const SHORT_SCAN_CHUNKS: u32 = 16;
 
 /// A reading of a clock that never goes back. Only differences between readings on one node are used.
 pub type Time = Duration;
@@ -102,6 +105,12 @@ impl JobSpec {
     /// Whether the job's first chunks are a sample's.
     pub(crate) fn opens_with_sample(&self) -> bool {
         self.scan.sample_len() > 0
+    }
+
+    /// Whether the job opens with a sample, on a cluster that could map the rest of its scan in one more round.
+    pub(crate) fn is_short_scan(&self) -> bool {
+        let nodes = self.scan.node_count();
+        self.opens_with_sample() && is_large_cluster(nodes as usize) && self.scan.len() <= SHORT_SCAN_CHUNKS * nodes
     }
 
     /// Whether `label` has chunks of the sample.

@@ -69,6 +69,8 @@ pub struct Scenario {
     pub cancel_at: Option<Time>,
     /// The usual time to map a chunk.
     pub map_time: Duration,
+    /// What a chunk of the sample takes besides, on a node that did not cache its lane when all nodes were members.
+    pub fetch_time: Duration,
     /// The usual time to evaluate a partition, finish an answer or serve retained runs. A slice takes a quarter of it.
     pub reduce_time: Duration,
     /// The usual time to run a stage on one partition.
@@ -165,6 +167,7 @@ impl Scenario {
             queued: Range::default(),
             cancel_at: None,
             map_time: millis(100),
+            fetch_time: Duration::ZERO,
             reduce_time: millis(20),
             stage_time: millis(20),
             latency: millis(1),
@@ -202,6 +205,7 @@ impl Scenario {
         let poisons = [Poison::Block(any_block(rng)), Poison::Partition(reducers - 1), Poison::Finishing];
         let map_time = length / chunks.div_ceil(nodes * threads).max(4);
         let mut scenario = Scenario {
+            fetch_time: Duration::ZERO,
             seed,
             nodes,
             threads,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use firstlight_model::{ChunkId, Failure, Label, NodeId, Partition};
 use firstlight_protocol::{
     Assignment, ChunkOutcome, ChunkTotals, ChunkWork, Commit, Delivery, Digest, FetchSource, MapPriority, Piece,
-    ReduceTask, Slice, TICK, Time, Worker, WorkerAction,
+    ReduceTask, Slice, TICK, Time, Worker, WorkerAction, lanes_cached_by,
 };
 
 use crate::checks::POISONED;
@@ -132,7 +132,7 @@ impl World {
     fn map(&mut self, id: NodeId, ChunkWork { chunk, parcel, into, .. }: ChunkWork<Data>) {
         let size = if self.scenario.huge_block == Some(chunk.block) { HUGE } else { 1 };
         let delay = self.time_for(id, self.scenario.map_time * size, self.node(id).active_faults.slow_mapping);
-        self.compute(id, delay, move |world| {
+        self.compute(id, delay + self.time_to_fetch(id, chunk.id), move |world| {
             let Some(worker_driver) = &mut world.process(id).worker_driver else { return };
             worker_driver.busy_threads -= 1;
             let is_trimmed = world.is_trimmed(chunk.id);
@@ -159,6 +159,15 @@ impl World {
             });
             world.tell_worker(id, |worker, _| worker.on_mapped(parcel, output));
         });
+    }
+
+    fn time_to_fetch(&self, id: NodeId, chunk: ChunkId) -> Duration {
+        let level = self.spec.scan.levels().iter().find(|level| level.maps.contains(&chunk.map));
+        let Some(level) = level.filter(|_| !self.scenario.fetch_time.is_zero()) else { return Duration::ZERO };
+        let members = Vec::from_iter((0..self.scenario.nodes).map(|seat| NodeId { seat, ..id }));
+        let (held, backed) = lanes_cached_by(id, level.maps.len() as u32, &members);
+        let is_cached = [held, backed].concat().contains(&(chunk.map - level.maps.start));
+        if is_cached { Duration::ZERO } else { self.scenario.fetch_time }
     }
 
     pub(crate) fn try_work(&mut self, poisoned: bool) -> Result<(), Failure> {

@@ -198,6 +198,11 @@ impl Scan {
         self.levels.iter().take_while(fits).count() as Level
     }
 
+    /// How many nodes the scan was planned for.
+    pub fn node_count(&self) -> u32 {
+        self.placement.node_count()
+    }
+
     /// How many of the sample's levels end at or before this rank.
     pub fn levels_before(&self, rank: u32) -> Level {
         self.levels.partition_point(|level| level.ranks.end <= rank) as Level

@@ -110,8 +110,8 @@ impl Wiring {
 
         self.catalog.relay.on_joined(membership.clone(), self.exchange.clone());
         lifecycle.spawn_vital("the checker of tables", self.catalog.clone().check_periodically(membership.clone()));
-        let (catalog, membership) = (self.catalog.clone(), membership.clone());
-        lifecycle.spawn_vital("the preloader of samples", async move { catalog.preload(membership).await });
+        let (catalog, membership, health) = (self.catalog.clone(), membership.clone(), self.health.changes());
+        lifecycle.spawn_vital("the preloader of samples", async move { catalog.preload(membership, health).await });
     }
 
     /// Starts the parts that run jobs and streams. Returns the handles for the server, and the means to drain.

@@ -7,6 +7,7 @@ use firstlight_model::{Continuous, Cut, Label, NodeId, Scan, Span, StageGraph, T
 
 use super::placement::first_reduce_tasks;
 use super::writer::StateWriter;
+use crate::health::Load;
 use crate::health::peers::Peers;
 use crate::{JobSpec, JobState, MapTaskId, MapTaskReport, Offer, Report, Time};
 
@@ -62,7 +63,7 @@ pub(super) fn peers() -> Peers {
 
 /// A job state that was stored at time zero, with reducers on nodes 0 and 1 and no map tasks.
 pub(super) fn stored_writer(spec: &JobSpec) -> StateWriter {
-    let reduce_tasks = first_reduce_tasks(spec.reducers, node(0), &[node(0), node(1)], |_| false);
+    let reduce_tasks = first_reduce_tasks(spec, node(0), &[node(0), node(1)], |_| Load::Light);
     let mut writer = StateWriter::new(at(0), JobState { reduce_tasks, ..JobState::blank(spec, node(0)) });
     writer.begin_store(at(0), |_| ());
     writer.on_stored();

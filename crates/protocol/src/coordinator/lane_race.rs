@@ -3,7 +3,8 @@
 //!
 //! Unlike `speculation`, this does not ask why a node is slow. A race seldom needs the store, and an analyst is waiting.
 //!
-//! Invariant: at most half of a round's nodes are raced, and no lane is raced more than twice.
+//! Invariant: at most half of a round's nodes are raced, and no lane is raced more than twice. Each racing task
+//! lies within one older task, so whenever the offers cover a level, a cut can take all of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +20,9 @@ use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Reason, Remedy, Time};
 
 /// The second wave is for the racers that turn out to be late too.
 const WAVES_MAX: u32 = 2;
+
+/// Once only one node in this many is left, the others show that it is late, and it gets far less time.
+const LAST_ONE_IN: usize = 8;
 
 /// The wait for all the chunks below one horizon.
 #[derive(Default)]
@@ -53,20 +57,24 @@ impl LaneRaces {
             let nodes = BTreeSet::from_iter(due().map(|task| task.node)).len();
             *self = LaneRaces { horizon: state.horizon, began: now, nodes, ..LaneRaces::default() };
         }
-        if self.waves == WAVES_MAX || self.next_wave.is_some_and(|at| now < at) {
+        if self.waves == WAVES_MAX || self.waves > 0 && self.next_wave.is_some_and(|at| now < at) {
             return;
         }
         let offers = due().flat_map(|task| offers_of(task, state, peers));
         let offered: Label = offers.flat_map(|offer| offer.label.spans()).copied().collect();
         let unfinished = Vec::from_iter(due().filter(|task| !offered.covers(&task.todo)));
         let late = BTreeSet::from_iter(unfinished.iter().map(|task| task.node));
-        let Some(usual) = self.usual else {
-            if 2 * late.len() <= self.nodes {
-                self.usual = Some(now - self.began);
-                self.next_wave = Some(now + patience(now - self.began, peers) / 2);
-            }
+        if self.usual.is_none() && 2 * late.len() > self.nodes {
             return;
-        };
+        }
+        let usual = *self.usual.get_or_insert(now - self.began);
+        let wave_at = self.next_wave.get_or_insert(now + patience(usual, peers) / 2);
+        if LAST_ONE_IN * late.len() <= self.nodes {
+            *wave_at = (now + patience(usual / 2, peers) / 4).min(*wave_at);
+        }
+        if now < *wave_at {
+            return;
+        }
         self.waves += 1;
         self.next_wave = Some(now + patience(usual, peers));
         let chosen = BTreeSet::from_iter(unfinished.iter().filter(|task| !task.is_speculated()).map(|task| task.id));
@@ -93,12 +101,13 @@ fn race(
     late: &BTreeSet<NodeId>,
     is_last_wave: bool,
 ) {
-    let (mut lanes, mut losers, mut next_attempt) = (Vec::new(), BTreeSet::new(), 0);
+    let (mut lanes, mut owners, mut losers, mut next_attempt) = (Vec::new(), BTreeMap::new(), BTreeSet::new(), 0);
     for task in writer.edit().map_tasks.iter_mut().filter(|task| chosen.contains(&task.id)) {
-        if let MapTask { node, todo, purpose: MapPurpose::Advance { attempt, speculated }, .. } = task {
+        if let MapTask { id, node, todo, purpose: MapPurpose::Advance { attempt, speculated }, .. } = task {
             *speculated = true;
             next_attempt = next_attempt.max(*attempt + 1);
             lanes.extend_from_slice(todo.spans());
+            owners.extend(todo.spans().iter().map(|lane| (lane.map, *id)));
             losers.insert(*node);
         }
     }
@@ -114,17 +123,14 @@ fn race(
         _ if peers.is_busy(node) => Reluctance::Busy,
         _ => Reluctance::None,
     };
-    let members = peers.members();
-    let (mut placer, mut by_node) = (LanePlacer::new(peers.me(), &members, trusted), BTreeMap::<_, Vec<Span>>::new());
     let is_spare = |node: &NodeId| !late.contains(node) && !peers.is_busy(*node) && peers.is_enlisted(*node);
-    let mut spare = trusted.iter().copied().filter(is_spare);
-    for level in spec.scan.levels().iter().rev() {
-        let of_level = lanes.iter().copied().filter(|lane| level.maps.contains(&lane.map));
-        for (node, lane) in placer.place(level, of_level, reluctance) {
-            let is_hopeless = is_last_wave && reluctance(node, lane.map) >= Reluctance::Late;
-            let node = if is_hopeless { spare.next().unwrap_or(node) } else { node };
-            by_node.entry(node).or_default().push(lane);
-        }
+    let (mut spare, mut racers) = (trusted.iter().copied().filter(is_spare), BTreeMap::<_, Vec<Span>>::new());
+    for (node, lane) in LanePlacer::new(peers.me(), &peers.roster(), trusted).place_all(&spec.scan, &lanes, reluctance)
+    {
+        let is_hopeless = is_last_wave && reluctance(node, lane.map) >= Reluctance::Late;
+        let node = if is_hopeless { spare.next().unwrap_or(node) } else { node };
+        racers.entry((node, owners[&lane.map])).or_default().push(lane);
     }
-    map_tasks::add(spec, writer, by_node.into_iter().map(|(node, lanes)| (node, lanes.into())).collect(), next_attempt);
+    let tasks = racers.into_iter().map(|((node, _), lanes)| (node, lanes.into()));
+    map_tasks::add(spec, writer, tasks.collect(), next_attempt);
 }

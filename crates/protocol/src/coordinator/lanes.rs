@@ -1,12 +1,12 @@
 //! Which nodes cache each lane of a sample, and which of them maps it for a job.
 //!
-//! Who caches a lane depends on the members alone. Its *holders* are asked first. On a large cluster, a lane with few holders
+//! Who caches a lane depends on the [roster](crate::Roster) alone. Its *holders* are asked first. On a large cluster, a lane with few holders
 //! also has *standbys*, so that no lane depends on one slow node.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use firstlight_model::{MapId, NodeId, ScanLevel, Span};
+use firstlight_model::{MapId, NodeId, Scan, ScanLevel, Span};
 
 use super::placement::{affinity, assign_by_affinity, whole_maps};
 use crate::is_large_cluster;
@@ -79,6 +79,19 @@ impl<'a> LanePlacer<'a> {
         };
         lanes.into_iter().map(place).collect()
     }
+
+    /// The same, for those of the `spans` that are of any level of `scan`.
+    pub(super) fn place_all(
+        mut self,
+        scan: &Scan,
+        spans: &[Span],
+        reluctance: impl Fn(NodeId, MapId) -> Reluctance,
+    ) -> Vec<(NodeId, Span)> {
+        let place = |level: &ScanLevel| {
+            self.place(level, spans.iter().copied().filter(|span| level.maps.contains(&span.map)), &reluctance)
+        };
+        scan.levels().iter().rev().flat_map(place).collect()
+    }
 }
 
 /// Whether a level of so many `blocks` is small enough that its standbys should cache it before any larger level.
@@ -139,7 +152,7 @@ fn lane_holders(lanes: u32, nodes: &[NodeId]) -> Vec<Vec<NodeId>> {
 mod tests {
     use std::collections::BTreeSet;
 
-    use firstlight_model::{SampleLevel, Scan, mix};
+    use firstlight_model::{SampleLevel, mix};
 
     use super::*;
 

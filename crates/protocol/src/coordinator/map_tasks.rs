@@ -11,7 +11,7 @@ use std::time::Duration;
 use firstlight_model::{Cut, Label, NodeId, Span};
 
 use super::lanes::{LanePlacer, Reluctance};
-use super::placement::{assign_again, assign_first, assign_to_sequencers, whole_maps};
+use super::placement::{assign_again, assign_first, assign_to_sequencers, has_few_reducers, whole_maps};
 use super::writer::StateWriter;
 use crate::health::peers::{NARROW_NODES_MAX, Peers};
 use crate::message::placement;
@@ -19,9 +19,6 @@ use crate::{JobSpec, JobState, MapPurpose, MapTask, Offer, Time};
 
 /// Reassigning map tasks for the sake of new nodes must save at least this.
 const REASSIGNMENT_GAIN_MIN: Duration = Duration::from_secs(2);
-
-/// A wide round gives its reducers no lanes, if they are at most one node in this many.
-const SPARED_ONE_IN: usize = 8;
 
 /// The parcels of `task` that could be committed now.
 pub(super) fn offers_of<'a>(task: &MapTask, state: &JobState, peers: &'a Peers) -> &'a [Offer] {
@@ -103,21 +100,22 @@ pub(super) fn assign_unassigned(
     let horizon = state.horizon.filter(|_| spec.opens_with_sample());
     let task_nodes = state.map_tasks.iter().map(|it| it.node).chain(state.reduce_tasks.iter().map(|it| it.node));
     let mut in_job: BTreeSet<NodeId> = task_nodes.chain(peers.reports().map(|(node, _)| node)).collect();
-    let members = peers.members();
+    let roster = peers.roster();
     let limit = horizon.map_or(u32::MAX, |horizon| if maps_ahead { spec.run_ahead_limit(horizon) } else { horizon });
     let levels = spec.scan.levels().iter().take_while(|level| level.ranks.start < limit);
     let (due, later): (Vec<_>, Vec<_>) = levels.partition(|level| horizon.is_none_or(|it| level.ranks.end <= it));
-    // Each reducer of a wide round takes in a slice from every mapper, which is work enough.
+    // Each reducer of a wide round takes in a slice from every mapper, and its coordinator a report. That is work enough.
     let is_wide = due.last().is_some_and(|level| level.maps.len() > NARROW_NODES_MAX) && peers.is_in_large_cluster();
-    let spares_reducers = is_wide && SPARED_ONE_IN * state.reduce_tasks.len() <= members.len();
-    let spared = BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node).filter(|_| spares_reducers));
+    let spares_reducers = is_wide && has_few_reducers(spec, roster.len());
+    let reducers = state.reduce_tasks.iter().map(|task| task.node).filter(|_| spares_reducers);
+    let spared = BTreeSet::from_iter(reducers.chain(is_wide.then_some(peers.me())));
     let is_avoided = |node| horizon.is_some() && (peers.is_busy(node) || spared.contains(&node));
     let reluctance = |node, _| if is_avoided(node) { Reluctance::Busy } else { Reluctance::None };
 
     // A node sends once for all the levels that are due. Each later level is a task of its own, so that a cut can take
     // the levels that the next horizon turns out to need, and leave the rest.
     let mut sample_tasks = BTreeMap::<(Option<u32>, NodeId), Vec<Span>>::new();
-    let mut placer = LanePlacer::new(peers.me(), &members, trusted);
+    let mut placer = LanePlacer::new(peers.me(), &roster, trusted);
     for level in due.into_iter().rev().chain(later) {
         let rest_of = |map| Span { map, start: state.commit.cut.prefix(map), end: end.prefix(map) };
         let unassigned = level.maps.clone().map(rest_of).collect::<Label>().minus(&assigned);

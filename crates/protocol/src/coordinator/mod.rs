@@ -438,7 +438,7 @@ impl Coordinator {
         let is_distrusted = |node: NodeId| trusted.binary_search(&node).is_err();
         if writer.state().reduce_tasks.is_empty() {
             writer.edit().reduce_tasks =
-                placement::first_reduce_tasks(spec.reducers, peers.me(), &trusted, |node| peers.is_busy(node));
+                placement::first_reduce_tasks(spec, peers.me(), &trusted, |node| peers.health().load(node));
         }
         let why = |task: &ReduceTask| is_distrusted(task.node).then(|| peers.reason_against(now, task.node));
         recovery.move_reduce_tasks(now, writer, peers, &trusted, why);
@@ -458,7 +458,7 @@ impl Coordinator {
         // On a large cluster the next levels belong on more nodes, and sending them early would delay this round's parcels.
         let maps_ahead = !self.cuts.awaits_levels(now, writer.state(), peers, &self.ramp_up);
         map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted, maps_ahead);
-        self.recomputes.poll(now, writer, peers, recovery, &trusted);
+        self.recomputes.poll(now, spec, writer, peers, recovery, &trusted);
         if self.ramp_up.opens_on_large_cluster(writer.state(), peers) {
             self.lane_races.poll(now, spec, writer, peers, &trusted, &self.ramp_up);
         }

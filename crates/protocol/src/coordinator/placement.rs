@@ -7,26 +7,41 @@
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Label, MapId, NodeId, Scan, Span, mix};
 
-use crate::ReduceTask;
+use crate::health::Load;
+use crate::{JobSpec, ReduceTask, is_large_cluster};
+
+const FEW_REDUCERS_ONE_IN: usize = 8;
 
 /// The rendezvous weight of `node` for `key`. It ignores the incarnation, so a restarted node gets the same maps.
 pub(super) fn affinity(key: u64, node: NodeId) -> u64 {
     mix(key, u64::from(node.seat))
 }
 
-/// Places reduce tasks round-robin. Partition 0 is on the coordinator's node, so that a small job's answer crosses no
-/// network and waits for no other node. Nodes that are busy come last.
+/// Whether the job needs so few of this many `nodes` as reducers that it can choose, and can spare them other work.
+pub(super) fn has_few_reducers(spec: &JobSpec, nodes: usize) -> bool {
+    is_large_cluster(nodes) && FEW_REDUCERS_ONE_IN * spec.reducers as usize <= nodes
+}
+
+/// Places reduce tasks round-robin, and on busy nodes last. Partition 0 is on the coordinator's node, so that a small job's
+/// answer crosses no network and waits for no other node.
+///
+/// Each round of an opening waits twice for its slowest reducer. So if it has several and can choose, it takes only lightly
+/// loaded nodes, and leaves the coordinator to its mappers' reports.
 pub(super) fn first_reduce_tasks(
-    partitions: u32,
+    spec: &JobSpec,
     coordinator: NodeId,
     nodes: &[NodeId],
-    is_busy: impl Fn(NodeId) -> bool,
+    load: impl Fn(NodeId) -> Load,
 ) -> Vec<ReduceTask> {
     let mut nodes = nodes.to_vec();
     let first = nodes.iter().position(|&node| node == coordinator).unwrap_or(0);
     nodes.rotate_left(first);
-    nodes.sort_by_key(|&node| node != coordinator && is_busy(node));
-    (0..partitions).zip(nodes.iter().cycle()).map(|(partition, &node)| ReduceTask::first(partition, node)).collect()
+    if spec.reducers > 1 && spec.opens_with_sample() && has_few_reducers(spec, nodes.len()) {
+        nodes.sort_by_cached_key(|&node| (node == coordinator, load(node)));
+    } else {
+        nodes.sort_by_cached_key(|&node| node != coordinator && load(node) == Load::Busy);
+    }
+    (0..spec.reducers).zip(nodes.iter().cycle()).map(|(partition, &node)| ReduceTask::first(partition, node)).collect()
 }
 
 /// Gives each span to the node with the highest affinity for its map, among those that are below their quota.
@@ -128,9 +143,10 @@ fn labelled(nodes: &[NodeId], by_node: Vec<Vec<Span>>) -> Vec<(NodeId, Label)> {
 
 #[cfg(test)]
 mod tests {
-    use firstlight_model::Placement;
+    use firstlight_model::{Placement, SampleLevel};
 
     use super::*;
+    use crate::coordinator::fixtures::batch_spec;
 
     fn nodes(count: u32) -> Vec<NodeId> {
         (0..count).map(|seat| NodeId { seat, incarnation: 1 }).collect()
@@ -138,6 +154,17 @@ mod tests {
 
     fn maps(count: u32) -> Label {
         (0..count).map(|map| Span { map, start: 0, end: 10 }).collect()
+    }
+
+    #[test]
+    fn an_opening_with_a_few_reducers_has_them_on_lightly_loaded_nodes() {
+        let seats = |reducers, count| {
+            let scan = Scan::new(1, 4, 0..100).starting_with_sample(&[SampleLevel::whole(100..104, 1000)]);
+            let load = |node: NodeId| [Load::Light, Load::AboveMedian, Load::Busy][node.seat as usize % 3];
+            let (spec, nodes) = (JobSpec { scan, reducers, ..batch_spec() }, nodes(count));
+            Vec::from_iter(first_reduce_tasks(&spec, nodes[3], &nodes, load).iter().map(|task| task.node.seat))
+        };
+        assert_eq!([seats(3, 64), seats(1, 64), seats(3, 20)], [vec![6, 9, 12], vec![3], vec![3, 4, 6]]);
     }
 
     #[test]

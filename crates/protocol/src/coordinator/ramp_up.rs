@@ -33,6 +33,9 @@ const BLOCKS_FOR_A_NODE_MAX: u32 = 4;
 /// further only to levels that the cluster maps in less time than one more estimate would take.
 pub(super) const DOUBLINGS_MAX: u8 = 4;
 
+/// A short scan skips the answer on its whole sample, if that is forecast to fall short by this many doublings.
+const HOPELESS_DOUBLINGS: usize = 3;
+
 /// A queued job whose nodes have run out of chunks brings in those of this many more map tasks.
 const TASKS_ADDED_WHILE_QUEUED: usize = 4;
 
@@ -165,6 +168,9 @@ impl RampUp {
         // Each level doubles the rows. The whole sample gets an answer of its own, since the next better one is far off.
         let levels_read = scan.levels_before(horizon);
         let levels_left = &scan.levels()[levels_read.into()..];
+        if self.spec.is_short_scan() && usize::from(forecast) >= levels_left.len() + HOPELESS_DOUBLINGS {
+            return None;
+        }
         let doublings = doublings.max(forecast.min(scan.levels_in_one_round().saturating_sub(levels_read)));
         levels_left.iter().take(doublings.into()).next_back().map(|it| it.ranks.end).filter(|&it| it < scan.len())
     }
@@ -225,6 +231,22 @@ mod tests {
         };
         assert_eq!([4, 100, 400].map(|nodes| rows_after_one_answer(nodes, 10)), [16, 64, 256].map(Some), "in millions");
         assert_eq!(rows_after_one_answer(400, 6), Some(64));
+    }
+
+    #[test]
+    fn only_a_short_scan_skips_a_sample_that_is_far_too_small() {
+        let horizon_after = |blocks: u32, doublings: u8| {
+            let level = |number: u32| SampleLevel::whole(blocks + number..blocks + number + 1, 1 << 20);
+            let scan = Scan::new(1, 400, 0..blocks).placed_on(&Placement::new((0..400).map(|seat| (seat, 1))));
+            let spec = Arc::new(JobSpec { scan: scan.starting_with_sample(&[0, 1, 2].map(level)), ..batch_spec() });
+            let mut writer = stored_writer(&spec);
+            assert!(writer.edit().commit.cut.extend(&spec.scan.in_order().take(1).map(|it| it.id).collect()));
+            RampUp::new(spec, Some(1)).further(1, doublings, writer.state())
+        };
+        assert_eq!(
+            [horizon_after(3000, 5), horizon_after(3000, 4), horizon_after(30_000, 9)],
+            [None, Some(3), Some(3)]
+        );
     }
 
     #[test]

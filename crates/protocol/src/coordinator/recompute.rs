@@ -2,16 +2,18 @@
 //!
 //! A recompute is a single parcel, so a reducer takes all of it or none. It stays in the job state for as long as some
 //! reducer lacks all of it. A chunk that several reducers lack, as when they died together, is mapped once for all.
+//! A large cluster maps a sample's chunks again where they are cached, since its store is busiest after a fault.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use firstlight_model::{Label, NodeId};
+use firstlight_model::{Label, NodeId, Span};
 
-use super::placement::assign_evenly;
+use super::lanes::{LanePlacer, Reluctance};
+use super::placement::{assign_evenly, whole_maps};
 use super::recovery::Recovery;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
-use crate::{MapPurpose, MapTask, MapTaskId, Reason, ReduceTask, Remedy, Time};
+use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Reason, ReduceTask, Remedy, Time, is_large_cluster};
 
 /// Further recomputes wait while those in the job state have this many [entries](stored_entries). Each takes about ten
 /// bytes, and etcd refuses a value of over 1.5 MiB.
@@ -35,6 +37,7 @@ impl Recomputes {
     pub(super) fn poll(
         &mut self,
         now: Time,
+        spec: &JobSpec,
         writer: &mut StateWriter,
         peers: &Peers,
         recovery: &mut Recovery,
@@ -68,7 +71,7 @@ impl Recomputes {
         {
             let candidates = least_loaded_first(self.candidates(trusted), &writer.state().map_tasks);
             self.divided_among = candidates.len();
-            for (node, todo) in assign_evenly(&chunks, &candidates) {
+            for (node, todo) in divide(&chunks, spec, peers, &candidates) {
                 writer.edit().add_map_task(node, todo, MapPurpose::Recompute(targets.clone()));
             }
         }
@@ -154,6 +157,23 @@ impl Recomputes {
             self.backoff_exponent += 1;
         }
     }
+}
+
+/// Gives each of the sample's lanes among `chunks` to a node that caches it, and the rest evenly to the first `candidates`.
+fn divide(chunks: &Label, spec: &JobSpec, peers: &Peers, candidates: &[NodeId]) -> Vec<(NodeId, Label)> {
+    let roster = peers.roster();
+    if !is_large_cluster(roster.len()) || !spec.is_in_sample(chunks) {
+        return assign_evenly(chunks, candidates);
+    }
+    let sorted = Vec::from_iter(BTreeSet::from_iter(candidates.iter().copied()));
+    let reluctance = |node, _| if peers.is_busy(node) { Reluctance::Busy } else { Reluctance::None };
+    let mut by_node = BTreeMap::<NodeId, Vec<Span>>::new();
+    for (node, lane) in LanePlacer::new(peers.me(), &roster, &sorted).place_all(&spec.scan, chunks.spans(), reluctance)
+    {
+        by_node.entry(node).or_default().push(lane);
+    }
+    let of_table = assign_evenly(&chunks.intersection(&whole_maps(spec.scan.own_maps())), candidates);
+    by_node.into_iter().map(|(node, lanes)| (node, lanes.into())).chain(of_table).collect()
 }
 
 /// Reducers that lack different chunks need many small recomputes, which must not all begin with the same node.
@@ -243,7 +263,7 @@ mod tests {
         }
         let mut recomputes = Recomputes::default();
         for now in [at(2), at(3)] {
-            recomputes.poll(now, &mut writer, &peers, &mut Recovery::new(at(0), false), &[node(2)]);
+            recomputes.poll(now, &batch_spec(), &mut writer, &peers, &mut Recovery::new(at(0), false), &[node(2)]);
         }
         let tasks =
             Vec::from_iter(writer.state().map_tasks.iter().map(|task| (task.todo.clone(), task.purpose.clone())));

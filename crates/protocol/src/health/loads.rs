@@ -6,7 +6,7 @@
 //!
 //! Invariant: at most a quarter of the members are busy, and none is when all have equally much to do.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firstlight_model::NodeId;
@@ -22,6 +22,14 @@ const RECENT: Duration = Duration::from_secs(30);
 
 /// A busy node's reading is this many points above the median.
 const MARGIN_PERCENT: u8 = 10;
+
+/// How much work a member has lately had, beside the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Load {
+    Light,
+    AboveMedian,
+    Busy,
+}
 
 #[derive(Default)]
 pub(super) struct LoadSurvey {
@@ -57,13 +65,14 @@ impl LoadSurvey {
         due
     }
 
-    pub(super) fn busy_nodes(&self) -> BTreeSet<NodeId> {
+    pub(super) fn above_median(&self) -> BTreeMap<NodeId, Load> {
         let known = || self.readings.iter().filter_map(|(&node, &(_, percent))| Some((node, percent?)));
         let mut percents = Vec::from_iter(known().map(|(_, percent)| percent));
         percents.sort_unstable();
-        let Some(&median) = percents.get(percents.len() / 2) else { return BTreeSet::new() };
+        let Some(&median) = percents.get(percents.len() / 2) else { return BTreeMap::new() };
         let usual_max = percents[percents.len() * 3 / 4].max(median.saturating_add(MARGIN_PERCENT));
-        known().filter(|&(_, percent)| percent > usual_max).map(|(node, _)| node).collect()
+        let load = |percent| if percent > usual_max { Load::Busy } else { Load::AboveMedian };
+        known().filter(|&(_, percent)| percent > median).map(|(node, percent)| (node, load(percent))).collect()
     }
 }
 
@@ -81,7 +90,8 @@ mod tests {
                 asked += 1;
             }
         }
-        (asked, survey.busy_nodes().into_iter().map(|node| node.seat).collect())
+        let busy = survey.above_median().into_iter().filter(|&(_, load)| load == Load::Busy);
+        (asked, busy.map(|(node, _)| node.seat).collect())
     }
 
     #[test]

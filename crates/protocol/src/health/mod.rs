@@ -23,6 +23,7 @@
 //! | `isolation` | a node | whether it is itself cut off from most peers |
 //! | `vitals` | a node | what it tells others of its own load |
 //! | `loads` | a node | which members of a large cluster are busier than most |
+//! | `roster` | a node | which lost members keep their places among a sample's holders |
 //! | `peers` | a job | which nodes are trusted with its tasks |
 //! | `map_rate`, `stragglers`, `budget` | a job | which nodes hold it up, and how many it may leave |
 
@@ -32,6 +33,7 @@ mod isolation;
 mod loads;
 pub(crate) mod map_rate;
 pub(crate) mod peers;
+mod roster;
 pub(crate) mod stragglers;
 #[cfg(test)]
 mod tests;
@@ -41,10 +43,13 @@ mod vitals;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use firstlight_model::NodeId;
 
 pub use self::detector::{Detector, Findings, HealthMessage, Watchlist};
+pub(crate) use self::loads::Load;
+pub use self::roster::Roster;
 pub use self::timeouts::{TICK, Timeouts};
 pub use self::verdict::{NodeVerdict, Reason, Remedy, VerdictLog};
 pub use self::vitals::{CpuShare, Vitals};
@@ -84,7 +89,9 @@ pub struct Health {
     /// The suspected peers that a witness cannot reach either.
     confirmed: BTreeSet<NodeId>,
     starved: BTreeSet<NodeId>,
-    busy: BTreeSet<NodeId>,
+    /// The members that have lately had more work than the median one.
+    loads: BTreeMap<NodeId, Load>,
+    roster: Arc<Roster>,
     /// The peers whose reply to a ping on behalf of this node's clients is late, with no allowance for load.
     unanswering: BTreeSet<NodeId>,
     /// Whether most peers are among those.
@@ -154,7 +161,16 @@ impl Health {
 
     /// Whether `node` has lately had far more work than most members of a large cluster.
     pub fn is_busy(&self, node: NodeId) -> bool {
-        self.busy.contains(&node)
+        self.load(node) == Load::Busy
+    }
+
+    pub(crate) fn load(&self, node: NodeId) -> Load {
+        self.loads.get(&node).copied().unwrap_or(Load::Light)
+    }
+
+    /// The nodes that are members, or have lately been.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
     }
 
     /// How many times longer than usual a message to or from `node` may take, because one of the two ends is running

@@ -100,9 +100,10 @@ impl Peers {
         members.iter().for_each(|&node| self.peers.entry(node).or_default().is_member = true);
     }
 
-    /// The nodes that hold leases, sorted, whatever this job thinks of them.
-    pub(crate) fn members(&self) -> Vec<NodeId> {
-        self.peers.iter().filter(|&(&node, peer)| peer.is_member || node == self.me).map(|(&node, _)| node).collect()
+    /// The nodes by which lanes are placed, sorted, whatever this job thinks of them.
+    pub(crate) fn roster(&self) -> Vec<NodeId> {
+        let members = self.peers.iter().filter(|&(&node, peer)| peer.is_member || node == self.me);
+        self.health.roster().current(&Vec::from_iter(members.map(|(&node, _)| node)))
     }
 
     /// How many nodes the job knows of.

@@ -236,7 +236,12 @@ impl<D: Clone> Reducer<D> {
             }
             // Chunks are missing. Try the checkpoint, then retained parcels, and last ask for a recompute.
             Phase::Behind if self.label.is_empty() => self.search(now, false, [FetchSource::Checkpoint], actions),
-            Phase::Searching(search) if !search.is_over(now, is_patient, assignment, health, is_most_missing) => false,
+            Phase::Searching(search)
+                if !search.is_over(now, is_patient, assignment, health, is_most_missing)
+                    && !search.is_over_in_sample(now, spec, assignment) =>
+            {
+                false
+            }
             Phase::Behind | Phase::Searching(Search { among_shuffle_holders: false, .. }) => self.search(
                 now,
                 true,

@@ -38,6 +38,7 @@ impl SendPolicy {
     /// A send is `costly` if the state is large, or the senders many.
     pub(super) fn of(spec: &JobSpec, usable: bool, costly: bool) -> SendPolicy {
         match (usable, costly) {
+            _ if spec.is_short_scan() => SendPolicy::WhenFull,
             (true, true) => SendPolicy::WhenFull,
             // The table's blocks may never do better than its sample did, so they are not worth many estimates.
             (true, false) if spec.opens_with_sample() && !spec.stops_early => SendPolicy::WhenFull,

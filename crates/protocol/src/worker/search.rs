@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::FetchSource;
 use crate::spec::REPORT_PERIOD;
-use crate::{Assignment, Health, Time};
+use crate::{Assignment, Health, JobSpec, Time, is_large_cluster};
 
 /// One round of fetches.
 pub(super) struct Search {
@@ -18,6 +18,16 @@ pub(super) struct Search {
 }
 
 impl Search {
+    /// Whether a wide opening's search has heard from three quarters of the holders, and has given the rest a moment. Other nodes
+    /// cache their lanes, and map them again in far less time than it takes to find a holder dead.
+    pub(super) fn is_over_in_sample(&self, now: Time, spec: &JobSpec, assignment: &Assignment) -> bool {
+        let is_in_sample = assignment.horizon.is_some() && spec.opens_with_sample() && !spec.is_program;
+        let most_replied_after = self.replies.get((self.replies.len() + self.awaited.len()) * 3 / 4);
+        is_in_sample
+            && is_large_cluster(assignment.width as usize)
+            && most_replied_after.is_some_and(|&after| now - self.since > after + REPORT_PERIOD)
+    }
+
     /// Whether to stop waiting, and have what is still missing mapped again.
     ///
     /// A holder that is merely late is waited for, like any other slow node: to map its chunks again would add load

@@ -154,3 +154,37 @@ fn many_late_nodes_do_not_set_the_wait_of_a_wide_opening() {
     let wait = longest(&late, |outcome| outcome.usable_at.unwrap());
     assert!(wait < seconds(1), "{wait:?}");
 }
+
+/// The top levels have more lanes than there are nodes, and the usable estimate needs them all.
+fn wider(calm: Scenario) -> Scenario {
+    let (sample_levels, map_time) = (vec![4, 4, 8, 16, 32, 64, 128, 256, 512, 1024], Duration::from_millis(5));
+    Scenario { nodes: 100, maps: 400, chunks: 4096, usable_percent: 50, sample_levels, map_time, ..wide(calm) }
+}
+
+/// Every exact scan then fetches the lost nodes' blocks, which leaves the store no time for anything else.
+#[test]
+fn an_opening_that_loses_a_tenth_of_the_nodes_needs_no_store() {
+    // They are lost before the wide round, or as its cut is made. Reducers are among the first nodes.
+    for (moment, seats) in [(Moment::Start, 50..60), (Moment::Start, 1..11), (Moment::Coverage(50), 1..11)] {
+        let faults = vec![Fault { moment, delay: Duration::ZERO, ..for_good(0, Victim::Seats(seats), Harm::Isolate) }];
+        let job = |calm| Scenario { reducers: 4, fetch_time: seconds(10), faults: faults.clone(), ..wider(calm) };
+        let wait = longest(&run_story_often(2, job), |outcome| outcome.usable_at.unwrap());
+        println!("{faults:?}: usable after {wait:.2?}");
+        assert!(wait < seconds(5));
+    }
+}
+
+/// Some late nodes finish after all, while the racers of others have not.
+#[test]
+fn a_race_leaves_no_gap_in_the_cut() {
+    let job = |calm: Scenario| {
+        let frozen = |seats, millis| Fault {
+            delay: Duration::ZERO,
+            lasts: Duration::from_millis(millis),
+            ..for_good(12, Victim::Seats(seats), Harm::Freeze)
+        };
+        Scenario { faults: vec![frozen(20..35, 250 + 30 * calm.seed), frozen(35..50, 1500)], ..wider(calm) }
+    };
+    let cuts = Vec::from_iter(run_story(job).iter().map(|outcome| outcome.cut_sizes[2]));
+    assert_eq!(cuts, [2048; 10]);
+}

@@ -4,15 +4,17 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::stored::decode;
 use firstlight_model::{BlockId, Failure, NodeId, PinnedTable};
-use firstlight_protocol::{is_small_level, lanes_cached_by};
+use firstlight_protocol::{Health, is_small_level, lanes_cached_by};
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::tables::{Sample, SampleBlockName};
 use futures::future::{OptionFuture, join_all};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::{Catalog, CatalogEntry, PREFIX};
@@ -30,6 +32,9 @@ const PRELOADED_CACHE_PARTS: u64 = 8;
 
 /// Nodes come and go in groups, so a change of members is followed by this pause.
 const MEMBERS_SETTLE: Duration = Duration::from_secs(1);
+
+/// While the roster has lost members, it changes with time alone.
+const ROSTER_CHECK_PERIOD: Duration = Duration::from_secs(15);
 
 /// The longest that a node's start waits for indexes.
 const START_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -50,16 +55,17 @@ impl Catalog {
         }
     }
 
-    /// Preloads each table whenever it changes, and whenever a change of members gives this node other lanes.
-    pub(crate) async fn preload(&self, membership: Membership) {
+    /// Preloads each table whenever it changes, and whenever a change of the roster gives this node other lanes.
+    pub(crate) async fn preload(&self, membership: Membership, health: watch::Receiver<Arc<Health>>) {
         let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
         let mut members = membership.changes();
         // By table, the blocks of its sample that have been fetched. A new version has most of the same ones.
         let mut loaded: HashMap<String, HashSet<SampleBlockName>> = HashMap::new();
         loop {
             let listing = listings.borrow_and_update().clone();
-            let mut nodes = members.borrow_and_update().ids();
-            nodes.sort_unstable();
+            let (nodes, health) = (members.borrow_and_update().ids(), health.borrow().clone());
+            let mut rosters = vec![health.roster().current(&nodes), health.roster().coming(&nodes)];
+            rosters.dedup();
             let (mut former, mut resident) = (std::mem::take(&mut loaded), HashMap::new());
             for entry in listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok()) {
                 let pin = entry.pin(entry.summary.name.clone());
@@ -67,7 +73,7 @@ impl Catalog {
                     continue;
                 }
                 let mut fetched = former.remove(&pin.name).unwrap_or_default();
-                if let Err(failure) = self.preload_table(&pin, membership.id(), &nodes, &mut fetched).await {
+                if let Err(failure) = self.preload_table(&pin, membership.id(), &rosters, &mut fetched).await {
                     tracing::warn!(table = pin.name, %failure, "cannot load a table ahead of its use");
                 }
                 let of_ids = Vec::from_iter(entry.id_pins(&pin.name).into_iter().map(|(_, pin)| pin));
@@ -87,6 +93,7 @@ impl Catalog {
             tokio::select! {
                 changed = listings.changed() => if changed.is_err() { return },
                 Ok(()) = members.changed() => sleep(MEMBERS_SETTLE).await,
+                () = sleep(ROSTER_CHECK_PERIOD), if rosters[0].len() > nodes.len() => {}
             }
         }
     }
@@ -96,7 +103,7 @@ impl Catalog {
         &self,
         pin: &PinnedTable,
         me: NodeId,
-        nodes: &[NodeId],
+        rosters: &[Vec<NodeId>],
         fetched: &mut HashSet<SampleBlockName>,
     ) -> Result<(), Failure> {
         let table = self.table(pin).await?;
@@ -104,7 +111,7 @@ impl Catalog {
         let columns = Vec::from_iter(0..table.schema().fields().len());
         let (least, most) = PRELOADED_SAMPLE_BYTES.into_inner();
         let bytes = (self.cache.capacity_bytes() / PRELOADED_CACHE_PARTS).clamp(least, most);
-        let mut missing = blocks_to_hold(sample, me, nodes, bytes);
+        let mut missing = Vec::from_iter(rosters.iter().flat_map(|nodes| blocks_to_hold(sample, me, nodes, bytes)));
         let wanted = HashSet::<_>::from_iter(missing.iter().map(|&block| sample.name_of(block)));
         fetched.retain(|name| wanted.contains(name));
         missing.retain(|&block| !fetched.contains(&sample.name_of(block)));

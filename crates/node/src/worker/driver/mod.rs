@@ -105,6 +105,8 @@ impl WorkerDriver {
         let now = services.clock.now();
         let threads = services.pool.threads();
         let nodes = services.membership.members().iter().count();
+        let is_opening = assignment.horizon.is_some() && !job.plan.work.is_user_code();
+        let opens_as_reducer = is_opening && assignment.commit.is_some() && assignment.map_tasks.is_empty();
         let worker = Worker::new(services.membership.id(), threads as u32, job.spec.clone(), assignment);
         let scope = Arc::new(JobScope::new(job.clone(), services.loader.clone(), services.run_store.clone()));
         let transfer = Arc::new(PageTransfer::new(scope.clone(), services.pool.clone()));
@@ -143,6 +145,11 @@ impl WorkerDriver {
         // A job that has crashed another node must be stopped before it is given its first chunk here.
         driver.obey_halts();
         driver.poll();
+        if opens_as_reducer {
+            // Otherwise the first estimate would wait for this. Whatever needs the program meets any failure itself.
+            let scope = driver.scope.clone();
+            driver.spawn(async move { drop(scope.program().await) });
+        }
     }
 
     /// Gives the worker an event, and starts the actions that follow. Returns `None` if the job has ended.
