@@ -17,6 +17,9 @@ const COPIES_MIN: usize = 3;
 /// A level with more blocks than this for each member may not fit in the caches several times over.
 const SMALL_LEVEL_BLOCKS: usize = 32;
 
+/// Each further node costs a round its messages and a compile, which outweigh this many chunks on a node that it has already.
+const SHARED_CHUNKS_MAX: u32 = 8;
+
 /// How unwilling a job is to give a node a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reluctance {
@@ -37,7 +40,7 @@ pub(super) struct LanePlacer<'a> {
     coordinator: NodeId,
     members: &'a [NodeId],
     trusted: &'a [NodeId],
-    /// How many lanes each node has been given.
+    /// How many chunks each node has been given.
     loads: BTreeMap<NodeId, u32>,
 }
 
@@ -61,19 +64,20 @@ impl<'a> LanePlacer<'a> {
         // A standby that may have to fetch the lane is no better than a busy holder.
         let of_a_standby = if is_small_level(level.ranks.len(), members) { Reluctance::None } else { Reluctance::Busy };
         let place = |span: Span| {
-            let lane = (span.map - level.maps.start) as usize;
+            let (lane, chunks) = ((span.map - level.maps.start) as usize, span.end - span.start);
             let Copies { holders, standbys } = &copies[lane];
             let cost = |node: &&NodeId| {
                 let (is_standby, load) = (standbys.contains(node), loads.get(node).copied().unwrap_or(u32::MAX));
                 let reluctance =
                     reluctance(**node, span.map).max(if is_standby { of_a_standby } else { Reluctance::None });
-                (reluctance, is_standby, load, node.seat.wrapping_sub(coordinator.seat))
+                let has_room = load.saturating_add(chunks) <= SHARED_CHUNKS_MAX;
+                (reluctance, !has_room, is_standby, load, node.seat.wrapping_sub(coordinator.seat))
             };
             let usable = holders.iter().chain(standbys).filter(|node| trusted.binary_search(node).is_ok());
             let best = usable.min_by_key(cost).or_else(|| substitutes[lane].iter().min_by_key(cost));
             let node = *best.expect("every lane is held");
             if is_large_cluster(members.len()) {
-                *loads.entry(node).or_default() += 1;
+                *loads.entry(node).or_default() += chunks;
             }
             (node, span)
         };
@@ -207,6 +211,18 @@ mod tests {
         let mut placer = LanePlacer::new(members[7], &members, &members);
         [64, 32, 16, 8, 4].into_iter().for_each(|lanes| drop(place(&mut placer, lanes, &[])));
         assert_eq!((placer.loads.len(), placer.loads.values().max()), (64, Some(&2)));
+    }
+
+    #[test]
+    fn short_lanes_share_nodes_that_cache_them() {
+        let members = nodes(400);
+        let mut placer = LanePlacer::new(members[7], &members, &members);
+        for (lane, node) in (0..).zip(place(&mut placer, 512, &[])).step_by(16) {
+            let (held, backed) = lanes_cached_by(node, 512, &members);
+            assert!([held, backed].concat().contains(&lane));
+        }
+        assert!(placer.loads.len() < 300, "{}", placer.loads.len());
+        assert!(placer.loads.values().all(|&chunks| chunks <= SHARED_CHUNKS_MAX));
     }
 
     #[test]
