@@ -43,6 +43,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 213 [An etcd that stayed overloaded](213-an-etcd-that-stayed-overloaded.md)
 - 300 [No slow node sets the wait](300-no-slow-node-sets-the-wait.md)
 - 301 [The merged build on 400 machines](301-the-merged-build-on-400-machines.md)
+- 400 [What a lost tenth of the machines made openings wait for](400-what-a-lost-tenth-waited-for.md)
+- 401 [Shorter wide rounds](401-shorter-wide-rounds.md)
+- 402 [The last run on 400 machines](402-the-last-run-on-400-machines.md)
 - 310 [Asking less of etcd, and less still when it is slow](310-asking-less-of-etcd.md)
 - 311 [Windows waited at their own node's gate](311-why-windows-were-late.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)

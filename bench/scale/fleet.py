@@ -41,11 +41,13 @@ def time_openings(fleet: Fleet) -> list[Played]:
     return played
 
 
-def time_jobs(fleet: Fleet, names: list[str]) -> list[Played]:
+def time_jobs(fleet: Fleet, names: list[str], start: float) -> list[Played]:
+    """Runs the jobs in turn, from the Unix time `start`."""
     rows, played = [], []
     for name in names:
         query, options = JOBS[name]
         query = replace(query, sql=fleet.comment + query.sql)
+        time.sleep(max(0, start - time.time()))
         played.append(fleet.follow(query, options, fleet.apis))
         recording = played[-1].recording
         outcome = fleet.judge.score(recording, fleet.truth(query), name)
@@ -98,7 +100,7 @@ def main() -> None:
     add("--gain", type=int, default=4_000_000, help="the rows of a file that comes every 20 s (default: 4,000,000)")
     add("--binary", type=Path, default=RELEASE_BUILD, help="generates those scans (default: this checkout's)")
     add("--grace", type=float, default=25, help="the seconds after the day at which all is cancelled (default: 25)")
-    add("--start", type=float, default=0, help="the Unix time at which the day begins (default: at once)")
+    add("--start", type=float, default=0, help="the Unix time at which the day or job begins (default: at once)")
     add("--faults", type=float, nargs="+", help="the seconds into the day at which the operator strikes")
     add("--habit", choices=["stops", "waits"], help="what every analyst does (default: a mix)")
     add("--every", help="every job's refresh period, such as 5s (default: the cluster's)")
@@ -119,7 +121,7 @@ def main() -> None:
             case ["openings"]:
                 played = time_openings(fleet)
             case names:
-                played = time_jobs(fleet, names)
+                played = time_jobs(fleet, names, options.start)
     if options.dump:
         _dump(played, options.dump)
     fleet.judge.conclude(report_day(fleet, options, day) if options.parts == ["day"] else [])

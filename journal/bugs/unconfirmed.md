@@ -78,6 +78,3 @@ beside that run, but we have not shown it to be the cause. The test and the engi
 With three of the nodes on one crowded core, four runs of the same steps each raced two to four tasks, and redid 377 to 777 chunks more than the dead node had. Those runs also moved reducers, so they are not quite that failure.
 A race discarded all that the straggler had mapped and not committed. The straggler is now asked for that first, and is waited for as long as mapping it again would take, up to 3 s.
 Both cases have passed once since. A node that sends nothing in that time still loses its chunks.
-
-A cut that is made just as a race starts can lack 1% of its level, which costs the opening another round. It was [seen twice on 400 machines](../300-no-slow-node-sets-the-wait.md), and no test
-reproduces it. The likely cause is that overlapping offers of a racer and of the node that it races are counted as covering the level, while a cut can take only one of them. The answers were right.
