@@ -38,7 +38,7 @@ In the simulator, ten of 100 nodes are lost for good, and a chunk takes 10 s mor
 | Without recomputes on cached lanes | 4.7 s | 53 s |
 | Without the shorter search | 4.7 s | 3.4 s |
 
-GATE
+With 400 modelled gates before a saturated store, eight urgent requests of one node take under 1 s with passes, and 9 s without.
 
 ## Options that were not taken
 
