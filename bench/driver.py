@@ -21,7 +21,7 @@ from support.events import ENDINGS, Recording, parse_event
 COUNTDOWN_S = 0.5
 # The real clients turn to the next node after 1.5 or 2 s of silence.
 FIRST_SILENCE_S = 2
-# Unlike them, an analyst here abandons the first request. So after a few it waits longer, or a slow submit could never end.
+# Unlike them, an analyst here abandons its request. So it soon waits longer, or a slow submit could never end.
 BRIEF_TRIES = 3
 SILENCE_S = 5
 GIVE_UP_S = 600

@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
 | Wrong answers | 199 | 0 |
-| Crashes and hangs | 51 | 1 |
+| Crashes and hangs | 52 | 0 |
 | Security | 22 | 1 |
 | Other broken promises | 119 | 22 |
-| **All** | 428 | 24 |
+| **All** | 429 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -295,7 +295,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A submit whose plan etcd refuses counts as a running job for an hour](jobs-refused-plan-keeps-its-slot.md) | fixed | protocol (by reading) |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
-| [A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail](programs-second-rebuild-hangs.md) | **open** | new |
+| [A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail](programs-second-rebuild-hangs.md) | fixed | new |
 | [A hundred bytes of constants wedge or kill a node while the query is planned](security-constant-folding.md) | fixed | security 3 |
 | [A deeply nested Parquet file kills every node at `table add`](security-deep-parquet-schemas.md) | fixed | tables 9 |
 | [A node that an operator drains comes back, if it was already draining to restart](security-drain-during-a-restart.md) | fixed | new |

@@ -1,6 +1,6 @@
 # A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** not recorded; the twentieth auditor reproduced it
@@ -15,6 +15,6 @@ differ, it searches a second time. It fails only if every holder then replies wi
 says that it lacks the rest. The coordinator may have had no report in between, and so still holds the first recompute to be under way. That
 was delivered already, and is never sent again.
 
-**Tried.** Nothing. The program is known by then not to be deterministic, so any second search that leaves something missing could fail the job.
+**Fix.** The program is known by then not to be deterministic. So the second search waits for every holder that is alive, and fails the job if anything is still missing.
 
 **Cost.** None.

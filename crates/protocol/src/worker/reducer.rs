@@ -50,8 +50,8 @@ pub(super) struct Reducer<D> {
     /// What a program's state was when its rebuild stopped waiting for a holder. If the chunks that are mapped again then
     /// differ, the rebuild goes back to this.
     fallback: Option<Piece<usize>>,
-    /// What was missing when it went back. From then on it waits for every holder.
-    differed: Option<Label>,
+    /// Whether it has gone back. From then on it waits for every holder.
+    has_differed: bool,
     /// The size of the state, when it was last evaluated.
     pub(super) bytes: u64,
 }
@@ -91,7 +91,7 @@ impl<D: Clone> Reducer<D> {
             phase: Phase::Behind,
             checkpoints: CheckpointSchedule::new(),
             fallback: None,
-            differed: None,
+            has_differed: false,
             bytes: 0,
         }
     }
@@ -207,7 +207,7 @@ impl<D: Clone> Reducer<D> {
 
         let is_most_missing = matches!(self.phase, Phase::Searching(_)) && self.missing.len() > self.label.len();
         // A continuous job's base rewrites its state, so it has no fallback.
-        let is_patient = self.differed.is_some() || spec.blocking || spec.is_program && spec.continuous.is_some();
+        let is_patient = self.has_differed || spec.blocking || spec.is_program && spec.continuous.is_some();
         match &mut self.phase {
             Phase::Evaluated { bytes, send_at } => {
                 if send_at.take_if(|at| *at <= now).is_some() {
@@ -249,7 +249,11 @@ impl<D: Clone> Reducer<D> {
                 actions,
             ),
             // Asking for the same chunks again could hang: the coordinator may take that for the request it has just served.
-            Phase::Searching(search) if search.awaited.is_empty() && self.differed.as_ref() == Some(&self.missing) => {
+            Phase::Searching(search) if self.has_differed => {
+                let is_awaited = |&node: &_| search.awaited.contains(&FetchSource::Retained(node));
+                if assignment.shuffle_holders.iter().any(is_awaited) {
+                    return false;
+                }
                 self.phase = Phase::Mismatched;
                 true
             }
@@ -272,7 +276,7 @@ impl<D: Clone> Reducer<D> {
             self.folded.truncate(fallback.data);
             self.missing = commit.cut.label().minus(&self.label);
             self.checkpoints.start_over();
-            (self.phase, self.differed) = (Phase::Behind, Some(self.missing.clone()));
+            (self.phase, self.has_differed) = (Phase::Behind, true);
         }
     }
 
@@ -313,7 +317,7 @@ impl<D: Clone> Reducer<D> {
         let mut tentative = std::mem::take(&mut self.tentative);
         let named = commit.parcels.iter().filter_map(|parcel| tentative.get(parcel));
         // What is mapped again has already differed once, so it must not take the place of what a holder may yet send.
-        let takes_any = !(self.differed.is_some() && matches!(self.phase, Phase::Searching(_)));
+        let takes_any = !(self.has_differed && matches!(self.phase, Phase::Searching(_)));
         self.fold(
             found.iter().chain(named).chain(tentative.values().filter(|_| takes_any)),
             commit.window_close.is_some(),

@@ -6,9 +6,7 @@ use super::*;
 use crate::JobState;
 use crate::coordinator::fixtures::{batch_spec, node};
 
-/// An expected failure: see `journal/bugs/programs-second-rebuild-hangs.md`.
 #[test]
-#[should_panic(expected = "it asks for a recompute that was delivered")]
 fn a_program_whose_recompute_differed_fails_if_the_starved_holder_then_dies() {
     let (spec, health) = (JobSpec { is_program: true, ..batch_spec() }, Health::default());
     let committed = Label::from(vec![Span { map: 0, start: 0, end: 4 }]);
