@@ -21,7 +21,8 @@ Its recorded tests took 14,400 s for 10,900 CPU-s, and some honesty gates 68 s f
 | Method | What it found |
 | --- | --- |
 | Repeating the newest tests, up to 14 times, on four crowded cores | [An early answer that failed its job](bugs/sql-early-second-aggregate-fails-its-job.md), in 4 of 14 runs of a test that had passed two full runs |
-| Delaying the client by up to a second, at random | Nothing more, in 110 runs |
+| Logging both sides of each comparison that passed, by `pytest_assertion_pass` | Nodes of 128 MiB peak within 6 to 12% of their limit in a dozen tests, and one passed it: [their code came back too soon](bugs/jobs-code-pages-pass-a-small-budget.md) |
+| Delaying the client by up to a second, at random | Nothing more |
 | Reading the failures of a run on an overloaded disk | A watch that followed its submit got a 503 if the job's first state took a second to store. It now waits for five. |
 | Reading | Three fault tests raced the end of a short job, and tests of a shared cluster assumed that it ran no other job: see [the changed tests](bugs/changed-tests.md). |
 | Logging each gate's margin | Nothing. I feared that a gate of only 20 or 40 intervals would fail by chance. But with seeds, two runs' first estimates were always the same, and their last in 36 of 40 pairs. The least share held was 94.2%, against 90%. |

@@ -6,8 +6,8 @@
 | Wrong answers | 199 | 0 |
 | Crashes and hangs | 52 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 120 | 22 |
-| **All** | 430 | 23 |
+| Other broken promises | 121 | 22 |
+| **All** | 431 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -388,6 +388,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [A small node's own code can take it past its memory, just after it has released that code](jobs-code-pages-pass-a-small-budget.md) | fixed | new |
 | [A node that has drained can be given map tasks in the second before it exits](jobs-drained-node-is-given-work.md) | fixed | new |
 | [A query that is still being planned fails if its saved table is replaced or dropped, and its owner then drops a further quota's worth](jobs-dropped-table-goes-during-planning.md) | **open** | new |
 | [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | fixed | views, by reading |

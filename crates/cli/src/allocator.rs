@@ -59,6 +59,7 @@ const START_UP: Duration = Duration::from_secs(2);
 const GROWTH_BYTES_PER_MS: u64 = 8 << 20;
 const POLL_PERIOD_MIN: Duration = Duration::from_millis(10);
 const POLL_PERIOD_MAX: Duration = Duration::from_secs(1);
+const POLL_PERIOD_NEAR: Duration = Duration::from_millis(250);
 
 /// Re-executes this process with huge pages off, if `budget` is too small for them. Call this before anything else.
 pub fn disable_huge_pages_if_small(budget: ByteSize) -> Result<()> {
@@ -103,13 +104,30 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
                 hybrid_allocator::trim();
             }
             let has_started = starting_until.take_if(|until| *until < Instant::now()).is_some();
-            if has_started || is_near && budget < LEAST_BUDGET_FOR_ALL_CODE {
+            let lacks_room_for_code = is_near && budget < LEAST_BUDGET_FOR_ALL_CODE;
+            if has_started || lacks_room_for_code {
                 machine::release_code_pages();
+            }
+            if lacks_room_for_code {
+                release_code_above(full_bytes, &resident);
+                continue;
             }
             let period = Duration::from_millis(spare_bytes / GROWTH_BYTES_PER_MS);
             // Near the budget nothing is retained, so noticing late that the process has shrunk is harmless.
-            thread::sleep(if is_near { POLL_PERIOD_MAX / 4 } else { period.clamp(POLL_PERIOD_MIN, POLL_PERIOD_MAX) });
+            thread::sleep(if is_near { POLL_PERIOD_NEAR } else { period.clamp(POLL_PERIOD_MIN, POLL_PERIOD_MAX) });
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop).context("could not start a thread")
+}
+
+/// Spends one [`POLL_PERIOD_NEAR`] releasing code whenever the process is over `bytes_max`. A fault maps a whole folio of the
+/// page cache, so planning one query can bring 100 MB of code back well within that period.
+fn release_code_above(bytes_max: u64, resident: &ResidentMemory) {
+    let end = Instant::now() + POLL_PERIOD_NEAR;
+    while Instant::now() < end {
+        thread::sleep(POLL_PERIOD_MIN);
+        if resident.bytes() > bytes_max {
+            machine::release_code_pages();
+        }
+    }
 }
