@@ -356,3 +356,17 @@ def test_the_blocks_of_a_large_row_group_fetch_only_their_own_pages(s3, proxy, p
         assert final(cluster.sql("SELECT sum(bay) AS n FROM t"))["rows"] == [{"n": sum(rows["bay"].to_pylist())}]
         # Each of eight blocks needs its pages, and each of three nodes the footer and the dictionary.
         assert sum(line.startswith("GET") and "a.parquet" in line for line in proxy.requests) <= 8 + 3 * 2
+
+
+def test_a_large_row_group_that_is_costly_to_split_is_fetched_once(s3, proxy, prefix, firstlight, tmp_path):
+    rows = data.select("SELECT (hash(i) % 50000 * 1000003)::BIGINT AS parcel FROM range(1 << 20) AS numbers(i)")
+    with cluster_in(f"{s3.url}/{prefix}", through(proxy, firstlight), tmp_path / "cluster") as cluster:
+        for name in ("indexed", "unindexed"):
+            file = BytesIO()
+            pq.write_table(rows, file, data_page_size=16 << 10, write_page_index=name == "indexed")
+            s3.write(f"{prefix}/{name}/a.parquet", file.getvalue())
+            cluster.add_table(name, f"{s3.url}/{prefix}/{name}")
+            before = fetched_bytes(cluster)
+            answer = final(cluster.sql(f"SELECT sum(parcel % 1000)::BIGINT AS n FROM {name}"))
+            assert answer["rows"] == [{"n": sum(it % 1000 for it in rows["parcel"].to_pylist())}]
+            assert fetched_bytes(cluster) - before < 1.2 * len(file.getvalue()), name

@@ -1,7 +1,6 @@
 //! Inspects Parquet files from their footers: splits them into blocks, and unifies their schemas.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
@@ -10,11 +9,10 @@ use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::Failure;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
-use parquet::basic::PageType;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 
 use super::nans::{self, Nans, ReadBudget};
+use super::splitting::Splitting;
 use super::{as_text, bounds, footer, guarded};
 use crate::tables::ColumnStatistics;
 use crate::tables::column_names::{find_field, folded, same_name};
@@ -28,9 +26,6 @@ use crate::tables::types::{sql_type_name, widen};
 
 /// The most files that one task inspects before it merges their statistics, which bounds the memory in small arrays.
 const BATCH_FILES_MAX: usize = 32;
-
-/// A row group that is this large uncompressed is split however few rows it has, since some readers hold a whole block.
-const BLOCK_BYTES: u64 = 64 << 20;
 
 /// A file's schema, with its blocks and statistics.
 type FileWithSchema = (Fields, InspectedFile);
@@ -124,27 +119,27 @@ fn inspect_batch(
 }
 
 fn inspect_entry(listing: &TableFiles, entry: &FileEntry, budget: &ReadBudget) -> Result<FileWithSchema, Failure> {
-    let (file, block_rows) = (listing.folder.open(entry)?, listing.sizes.parquet_rows);
+    let (file, splitting) = (listing.folder.open(entry)?, Splitting::of(listing));
     if file.size_bytes() == 0 {
         return Ok(FileWithSchema::default());
     }
     let footer = guarded(&file, || {
         let footer = footer::for_indexing(&file, false)?;
         // The page index is read only if some row group is large enough to split.
-        let may_split = footer.metadata().row_groups().iter().any(|group| wanted_parts(group, block_rows) >= 2);
+        let may_split = footer.metadata().row_groups().iter().any(|group| splitting.wanted_parts(group) >= 2);
         if may_split { footer::for_indexing(&file, true) } else { Ok(footer) }
     })?;
     if !listing.is_one_file && entry.logged.is_none() {
         transactional::check_footer(&listing.folder.path_of(entry), footer.metadata().file_metadata())?;
     }
     let nans = guarded(&file, || Ok(nans::find(&file, || listing.folder.open(entry), footer.metadata(), budget)))?;
-    guarded(&file, || inspect_file(entry, &footer, block_rows, &nans))
+    guarded(&file, || inspect_file(entry, &footer, splitting, &nans))
 }
 
 fn inspect_file(
     entry: &FileEntry,
     footer: &ArrowReaderMetadata,
-    block_rows: u64,
+    splitting: Splitting,
     nans: &Nans,
 ) -> Result<FileWithSchema, ParquetError> {
     let metadata = footer.metadata();
@@ -153,9 +148,9 @@ fn inspect_file(
     let mut first_row = 0;
     for group in 0..metadata.num_row_groups() {
         let rows = metadata.row_group_num_rows(group)? as u64;
-        let parts = wanted_parts(metadata.row_group(group), block_rows).min(affordable_parts(metadata, group));
+        let parts = splitting.split(metadata, group, first_row..first_row + rows);
         let live =
-            split(first_row..first_row + rows, parts).map(|rows| rows.start..rows.start + entry.live_count(rows));
+            parts.map(|rows| rows.start..rows.start + entry.live_count(rows));
         for block in live.filter(|rows| !rows.is_empty()) {
             groups_of_blocks.push((group, block.end - block.start));
             blocks.push(block);
@@ -179,37 +174,6 @@ fn inspect_file(
         }
     }
     Ok((fields.into(), InspectedFile::new(blocks, columns)))
-}
-
-fn wanted_parts(group: &RowGroupMetaData, block_rows: u64) -> u64 {
-    let bytes = group.columns().iter().map(footer::decoded_bytes).fold(0, u64::saturating_add);
-    (group.num_rows() as u64 / block_rows).max(bytes / BLOCK_BYTES)
-}
-
-/// Divides `rows` into at most `parts` ranges of about equal length.
-fn split(rows: Range<u64>, parts: u64) -> impl Iterator<Item = Range<u64>> {
-    let step = (rows.end - rows.start).div_ceil(parts.max(1)).max(1);
-    rows.clone().step_by(step as usize).map(move |start| start..rows.end.min(start + step))
-}
-
-/// The most parts that a row group is worth splitting into. Each part decompresses every dictionary again, and about
-/// one page of each column that it shares with a neighbour. This limit keeps that waste below the group's size.
-fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
-    let page_index = metadata.page_index_for_row_group(group);
-    let (mut total_bytes, mut waste_bytes) = (0, 1);
-    for (leaf, column) in metadata.row_group(group).columns().iter().enumerate() {
-        // Without a page index, pages are skipped by their headers, which give row counts only for unrepeated columns.
-        let counted = column.page_encoding_stats().filter(|_| column.column_descr().max_rep_level() == 0);
-        let data_pages = counted.into_iter().flatten().filter(|pages| pages.page_type != PageType::DICTIONARY_PAGE);
-        let pages =
-            page_index.num_data_pages(leaf).unwrap_or(data_pages.map(|pages| pages.count.max(0) as usize).sum());
-        let bytes = column.compressed_size().max(0) as u64;
-        let dictionary_bytes =
-            column.dictionary_page_offset().map_or(0, |start| column.data_page_offset().abs_diff(start)).min(bytes);
-        total_bytes += bytes;
-        waste_bytes += dictionary_bytes + (bytes - dictionary_bytes) / pages.max(1) as u64;
-    }
-    total_bytes / waste_bytes
 }
 
 /// The union of the files' columns, in order of first appearance, each widened to a type that holds all its values.

@@ -14,6 +14,7 @@ mod ranges;
 mod renaming;
 mod rle;
 mod row_bytes;
+mod splitting;
 mod writers;
 
 use std::io::BufReader;
