@@ -63,8 +63,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `make test-measured` runs half as many tests at once, each on its four cores as before. With all 32 cores in use, a virtual machine was denied 10 to 33% of its time, and three runs of the fault test and [the test of 80 analysts](jobs-refresh-is-late-when-time-is-stolen.md) failed. With half of them idle it was denied 3 to 4%. The stage will take up to twice as long. Second reader: accepted, since each test keeps its own cores.
 - `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`: it was an expected failure, and paused until there was a watermark, which now never comes. It pauses for 8 s, demands that none comes, and also runs on one partition. Second reader: stricter. The pause outlasts both old waits, and a slow machine cannot fail it.
 - `tests/streams/test_watermarks.py::test_a_lone_first_batch_is_believed_if_too_few_contradict_it`: its stream has the default `--idle`, and not an hour. With an hour it demanded [the bug](windows-lone-misdated-first-batch.md) for a backfill that pauses after its first batch. The assertion is the same. Second reader: as strict for the default, and the verdict is the same however long the sender takes. What happens with an hour changed on purpose, and the sequencer's test holds that.
-- `crates/protocol/src/sequencer/tests.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`: it demanded that a first record be believed once the other partitions were seen to be empty, which was the same bug. It now demands no watermark there, and the old one beside a partition that agrees. Second reader: as strict; each case pins the front.
-- `crates/protocol/src/sequencer/tests.rs`: its driver searches for an overdue batch's key, as the node's does. The decisions of the fixture in `crates/storage/src/streams/tests.rs` have a key each. No assertion changed. Second reader: as strict, and the driver's search is the node's.
+- `crates/protocol/src/sequencer/tests/watermarks.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`: it demanded that a first record be believed once the other partitions were seen to be empty, which was the same bug. It now demands no watermark there, and the old one beside a partition that agrees. Second reader: as strict; each case pins the front.
+- `crates/protocol/src/sequencer/tests/mod.rs`: its driver searches for an overdue batch's key, as the node's does. The decisions of the fixture in `crates/storage/src/streams/tests.rs` have a key each. No assertion changed. Second reader: as strict, and the driver's search is the node's.
 - `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: its header of three numbers is now refused, and has moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`. A header of two, which is still misread, takes its place. Second reader: stricter for the file that moved. The reader narrowed the refusals and chose the new case, so that part has had no other.
 - `tests/audit/batch/statements.py`: the cancel of a hostile job is repeated until a node answers or the run's deadline passes, as every other cancel is. It gave up after ten tries in a second, so a job that was accepted just before all nodes were killed rightly ran on, and was then reported under P22, P30 and P65. No check has changed. Second reader: as strict. Only silence, 429 and 503 are retried, the run's deadline ends the loop, and each reply is still recorded and checked, so a job that outlives an accepted cancel is still reported. Read, and not run.
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`: it no longer accepts a refusal. It, `test_coalesce_takes_text_for_a_time_in_a_select_list`, `test_using_column_of_a_subquery_without_an_alias_can_be_filtered`, `test_subquery_is_answered_through_an_alias`, `test_nanoseconds_are_joined_with_a_column_that_has_a_far_date` and `test_any_float_can_be_cast_to_numeric` lose their marks, keep their cases and gain others. Second reader: all are stricter, and none depends on timing.
@@ -193,3 +193,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. A second reader found it as strict: the job has less room, and must still evict, finish exactly and free all that it held. Only 6 to 8 MiB are known to serve, so any change to a page's size needs this measured again, as does the 8 MiB case of the test after it.
 - `tests/faults/test_isolation.py::test_random_greedy_queries_harm_only_themselves`: none of seeds 6 to 11 was too much for the cluster any more, so it failed its own check of that. It runs the same six, and then further seeds until one is. The demands are the same. Second reader, by reading: as strict about harm, since no seed is dropped or repeated and each must do none. The check that some query reaches a limit now has up to 24 seeds, where it had six.
 - `tests/audit/batch/check.py::accepted_at` took a refused submit for an accepted one, so P33 failed on a right refusal. It now ignores a `done` that was refused. Second reader, by reading: right, and as strict. A refusal still needs its excuse, and still fails after any 200, event or answer. The error planted for P33 has not been run.
+- `tests/api/test_python.py::test_ctrl_c_stops_the_job_and_spares_the_engine` failed once in CI, where the job ran to its end. Its loop slept for 600 s at a time, and Python raises a signal that arrives just as a sleep begins only once it ends. A script without Firstlight showed that in 4 of 300 tries on one core. The loop now sleeps 0.1 s at a time, with the same demand. It awaits a second reader.
