@@ -27,8 +27,10 @@ pub fn expand(dictionary: &dyn AnyDictionaryArray) -> Result<ArrayRef, ArrowErro
     let is_plain = entries.null_count() == 0 && !matches!(entries.data_type(), DataType::Interval(_));
     let codes = dictionary.keys().as_primitive_opt::<UInt16Type>().filter(|_| is_plain);
     let values = match (codes, entries.data_type().primitive_width()) {
-        (Some(codes), Some(4)) => expand_as(&data.buffer::<u32>(0)[..entries.len()], codes.values()),
-        (Some(codes), Some(8)) => expand_as(&data.buffer::<u64>(0)[..entries.len()], codes.values()),
+        (Some(codes), Some(4)) => {
+            expand_as(&data.buffer::<u32>(0)[..entries.len()], codes.values(), simd::gathered_words)
+        }
+        (Some(codes), Some(8)) => expand_as(&data.buffer::<u64>(0)[..entries.len()], codes.values(), simd::gathered),
         (Some(codes), Some(16)) => simd::gathered(&data.buffer::<i128>(0)[..entries.len()], codes.values()).into(),
         _ => return take(entries, dictionary.keys(), None),
     };
@@ -37,14 +39,18 @@ pub fn expand(dictionary: &dyn AnyDictionaryArray) -> Result<ArrayRef, ArrowErro
 }
 
 /// Evenly spaced entries, such as a cached column's days, are computed rather than looked up.
-fn expand_as<T: ArrowNativeTypeOp + From<u16>>(entries: &[T], codes: &[u16]) -> Buffer {
+fn expand_as<T: ArrowNativeTypeOp + From<u16>>(
+    entries: &[T],
+    codes: &[u16],
+    gather: fn(&[T], &[u16]) -> Vec<T>,
+) -> Buffer {
     if let [first, second, ..] = *entries {
         let step = second.sub_wrapping(first);
         if entries.windows(2).all(|pair| pair[1].sub_wrapping(pair[0]) == step) {
             return simd::mapped(codes, move |code| first.add_wrapping(step.mul_wrapping(code.into()))).into();
         }
     }
-    simd::gathered(entries, codes).into()
+    gather(entries, codes).into()
 }
 
 /// The same column with its entries in order, so that those which pass a comparison are a range of codes.

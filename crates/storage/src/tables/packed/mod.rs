@@ -16,7 +16,7 @@ mod tiles;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt16Array, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, Decimal128Array, UInt16Array, make_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, UInt16Type};
 use arrow::error::ArrowError;
@@ -31,6 +31,9 @@ use self::tiles::Tiles;
 const TILE_ROWS: usize = 1024;
 /// How many 64-bit words hold a bit for each row of a tile.
 const TILE_WORDS: usize = TILE_ROWS / 64;
+
+/// Decimals are given as a dictionary if there are this many rows for each value of their range.
+const ROWS_PER_ENTRY_MIN: usize = 2;
 
 /// One column of one block.
 pub struct PackedColumn {
@@ -94,10 +97,7 @@ impl PackedColumn {
     pub fn unpack(&self, selection: Option<&Selection>) -> Result<ArrayRef, ArrowError> {
         let selection = selection.filter(|selection| selection.count() < self.rows);
         let rows = selection.map_or(self.rows, Selection::count);
-        let nulls = match selection {
-            Some(selection) => selection.filter_nulls(self.nulls.as_ref()),
-            None => self.nulls.clone(),
-        };
+        let nulls = self.nulls_of(selection);
         match &self.values {
             Values::Numbers(numbers) => {
                 let data = ArrayData::builder(self.data_type.clone()).len(rows).nulls(nulls);
@@ -108,6 +108,27 @@ impl PackedColumn {
                 Ok(Arc::new(dictionary_of(codes, entries.unpack(None)?)?))
             }
             Values::Unpacked(array) => selection.map_or_else(|| Ok(array.clone()), |it| it.filter(array)),
+        }
+    }
+
+    /// Like [`unpack`](Self::unpack), but decimals of a narrow range come as a dictionary of that range. A row then takes
+    /// two bytes in place of sixteen, and an expression is evaluated once for each value.
+    pub fn unpack_encoded(&self, selection: Option<&Selection>) -> Result<ArrayRef, ArrowError> {
+        let entries_max = selection.map_or(self.rows, Selection::count) / ROWS_PER_ENTRY_MIN;
+        if let Values::Numbers(numbers) = &self.values
+            && let Some((codes, entries)) =
+                numbers.as_coded_decimals(selection, entries_max.try_into().unwrap_or(u16::MAX))
+        {
+            let entries = Arc::new(Decimal128Array::from(entries).with_data_type(self.data_type.clone()));
+            return Ok(Arc::new(dictionary_of(UInt16Array::new(codes.into(), self.nulls_of(selection)), entries)?));
+        }
+        self.unpack(selection)
+    }
+
+    fn nulls_of(&self, selection: Option<&Selection>) -> Option<NullBuffer> {
+        match selection.filter(|selection| selection.count() < self.rows) {
+            Some(selection) => selection.filter_nulls(self.nulls.as_ref()),
+            None => self.nulls.clone(),
         }
     }
 
@@ -155,6 +176,14 @@ impl PackedColumn {
             Values::Dictionary { entries, .. } => self.rows_with_entries(&entries.rows_within(range)?, false),
             _ => None,
         }
+    }
+
+    /// Marks the rows whose double is less than `limit`, or else, unless `is_below`, those whose double is not, such as a
+    /// NaN. `None` unless the column is packed doubles. A NULL is never marked.
+    pub fn rows_beside(&self, limit: f64, is_below: bool) -> Option<BooleanBuffer> {
+        let (Values::Numbers(numbers), DataType::Float64) = (&self.values, &self.data_type) else { return None };
+        let below = numbers.doubles_below(limit);
+        Some(self.with_nulls_as(if is_below { below } else { !&below }, false))
     }
 
     fn with_nulls_as(&self, marked: BooleanBuffer, is_marked: bool) -> BooleanBuffer {

@@ -97,6 +97,33 @@ impl Numbers {
         }
     }
 
+    /// Marks the rows whose double is less than `limit`.
+    pub fn doubles_below(&self, limit: f64) -> BooleanBuffer {
+        match self.frame.native {
+            Native::Float { scale } => self.test(move |integer| integer as f64 / scale < limit),
+            _ => self.test(move |bits| f64::from_bits(bits as u64) < limit),
+        }
+    }
+
+    /// The offsets of the selected rows as codes, and the decimal of every code up to the greatest, if those are fewer
+    /// than `entries_max`.
+    pub fn as_coded_decimals(&self, selection: Option<&Selection>, entries_max: u16) -> Option<(Vec<u16>, Vec<i128>)> {
+        let (Native::Bits128, Offsets::Narrow(tiles)) = (self.frame.native, &self.offsets) else { return None };
+        let &greatest = tiles.maxima.iter().max().filter(|&&greatest| greatest < entries_max.into())?;
+        let Frame { base, step, .. } = self.frame;
+        let entries = (0..greatest + 1).map(|offset| i128::from(base + i64::from(step) * i64::from(offset)));
+        Some((tiles.unpack(selection, |offset| offset as u16), entries.collect()))
+    }
+
+    fn test(&self, passes: impl Fn(i64) -> bool + Copy) -> BooleanBuffer {
+        let (base, step) = (self.frame.base, u64::from(self.frame.step));
+        let passes = move |offset: u64| passes(base.wrapping_add_unsigned(step * offset));
+        match &self.offsets {
+            Offsets::Narrow(tiles) => tiles.test(|_, _| None, move |offset| passes(offset.into())),
+            Offsets::Wide(tiles) => tiles.test(|_, _| None, passes),
+        }
+    }
+
     fn unpack_as<T>(&self, selection: Option<&Selection>, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
         let (base, step) = (self.frame.base, u64::from(self.frame.step));
         let above_base = move |distance: u64| convert(base.wrapping_add_unsigned(distance));

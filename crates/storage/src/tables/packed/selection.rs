@@ -31,7 +31,7 @@ static SET_BITS: ([[u16; 8]; 256], [u8; 256]) = {
 };
 
 /// Values that lie this far apart are picked one by one, so that those between are not read.
-const SPARSE_BYTES: usize = 32;
+const SPARSE_BYTES: usize = 128;
 
 /// Some of a batch's rows. It is built once, and serves every column.
 pub struct Selection {
@@ -146,8 +146,7 @@ impl Selection {
     /// The selected rows' values.
     pub fn filter_values<T: ArrowNativeType>(&self, values: &[T]) -> Vec<T> {
         if size_of_val(values) >= SPARSE_BYTES * self.count() {
-            let rows = self.rows.get_or_init(|| self.mask.set_indices_u32().collect());
-            return rows.iter().map(|&row| values[row as usize]).collect();
+            return self.rows().iter().map(|&row| values[row as usize]).collect();
         }
         let (mut filtered, mut copy) = (Vec::with_capacity(self.count()), [T::default(); TILE_ROWS]);
         for (tile, values) in values.chunks(TILE_ROWS).enumerate().filter(|&(tile, _)| self.count_in(tile) > 0) {
@@ -159,6 +158,19 @@ impl Selection {
             filtered.extend_from_slice(self.compress(tile, &mut copy));
         }
         filtered
+    }
+
+    /// Compresses the rows' own numbers, since a walk over the set bits mispredicts about one branch for each.
+    fn rows(&self) -> &[u32] {
+        self.rows.get_or_init(|| {
+            let mut rows = Vec::with_capacity(self.count());
+            let places: [u16; TILE_ROWS] = std::array::from_fn(|place| place as u16);
+            for tile in (0..self.tile_starts.len() - 1).filter(|&tile| self.count_in(tile) > 0) {
+                let (first, mut places) = ((tile * TILE_ROWS) as u32, places);
+                simd::extend_mapped(&mut rows, self.compress(tile, &mut places), move |place| first + u32::from(place));
+            }
+            rows
+        })
     }
 
     fn predicate(&self) -> &FilterPredicate {

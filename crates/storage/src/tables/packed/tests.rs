@@ -66,8 +66,10 @@ fn any_rows_of_any_type_come_back_bit_for_bit() {
             let selection = Selection::new(&mask);
             let expected = filter(&array, &BooleanArray::from(mask)).unwrap();
             assert_eq!(&packed.unpack(Some(&selection)).unwrap(), &expected);
+            let plain = |array: &ArrayRef| cast(array, &packed.data_type).unwrap();
+            assert_eq!(&plain(&packed.unpack_encoded(Some(&selection)).unwrap()), &plain(&expected));
             if let Some(dictionary) = expected.as_any_dictionary_opt() {
-                assert_eq!(&expand(dictionary).unwrap(), &cast(&expected, &packed.data_type).unwrap());
+                assert_eq!(&expand(dictionary).unwrap(), &plain(&expected));
             }
             assert_eq!(&selection.filter(&array).unwrap(), &expected);
         }
@@ -101,6 +103,20 @@ fn a_range_marks_just_the_rows_in_it() {
                 let expected = values.iter().map(|value| value.is_some_and(|value| range.contains(&value)));
                 assert_eq!(packed.rows_within(range.clone()), Some(expected.collect()), "{range:?}");
             }
+        }
+    }
+}
+
+#[test]
+fn a_limit_divides_doubles_as_sql_orders_them() {
+    for odd in [0.07, -0.0, f64::NAN, -f64::NAN, f64::NEG_INFINITY, 0.1 + 0.2] {
+        let doubles = Float64Array::from_iter((0..2500).map(|row| [Some(1.25), None, Some(odd), Some(-3.5)][row % 4]));
+        let packed = PackedColumn::pack(&(Arc::new(doubles.clone()) as ArrayRef));
+        for (limit, is_below) in
+            [-3.5, 0.0, 0.07, 0.07_f64.next_up(), 9.0].into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let expected = doubles.iter().map(|value| value.is_some_and(|value| (value < limit) == is_below));
+            assert_eq!(packed.rows_beside(limit, is_below), Some(expected.collect()), "{odd} and {limit}");
         }
     }
 }

@@ -8,9 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, AsArray, BinaryBuilder, Decimal128Array, StringArray, UInt16Array, make_array,
+    ArrayData, ArrayRef, AsArray, BinaryBuilder, BooleanBufferBuilder, Decimal128Array, StringArray, UInt16Array,
+    make_array,
 };
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{Page, PageReader};
@@ -20,6 +21,7 @@ use parquet::file::page_index::offset_index::PageLocation;
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::rle::{self, corrupt};
+use crate::simd;
 use crate::tables::files::OpenFile;
 use crate::tables::packed::{dictionary_of, expand};
 
@@ -62,7 +64,7 @@ pub(super) fn read(
         pages.skip_next_page()?;
         first_row += page_rows;
     }
-    let mut column = Codes { codes: Vec::with_capacity(rows.len() + 8), nulls: Vec::new() };
+    let mut column = Codes { codes: Vec::with_capacity(rows.len() + 8), valid: BooleanBufferBuilder::new(rows.len()) };
     while first_row + column.codes.len() < rows.end {
         let page = pages.get_next_page()?.ok_or_else(|| corrupt("is missing"))?;
         let page_end = first_row + column.codes.len() + page.num_values() as usize;
@@ -171,42 +173,34 @@ fn parts_of(page: &Page, is_nullable: bool) -> Result<Option<Parts<'_>>> {
 struct Codes {
     /// One code for each row. A NULL has zero.
     codes: Vec<u16>,
-    /// The rows that are NULL, in ascending order.
-    nulls: Vec<u32>,
+    /// Which rows are not NULL.
+    valid: BooleanBufferBuilder,
 }
 
 impl Codes {
     /// Appends the first `rows` rows of a page.
     fn append(&mut self, levels: Option<&[u8]>, codes: &[u8], rows: usize) -> Result<()> {
-        let (first_row, first_null) = (self.codes.len(), self.nulls.len());
-        if let Some(levels) = levels {
-            rle::for_each_zero(levels, rows, |row| self.nulls.push((first_row + row) as u32))?;
+        let (first_row, mut valid) = (self.codes.len(), BooleanBufferBuilder::new(rows));
+        match levels {
+            Some(levels) => rle::decode_bits(levels, rows, &mut valid)?,
+            None => valid.append_n(rows, true),
         }
-        let nulls = &self.nulls[first_null..];
-        let (&width, codes) = codes.split_first().unwrap_or((&0, &[]));
-        rle::decode(codes, width, rows - nulls.len(), &mut self.codes)?;
-
-        // Parquet stores no code for a NULL, so open a gap for each in place. Working backwards, each stretch between
-        // two NULLs moves up by the number of NULLs before it.
-        let mut end = first_row + rows;
-        self.codes.resize(end, 0);
-        for (before, null) in nulls.iter().map(|&null| null as usize).enumerate().rev() {
-            self.codes.copy_within(null - before..end - before - 1, null + 1);
-            end = null;
+        let ((&width, codes), valid) = (codes.split_first().unwrap_or((&0, &[])), valid.finish());
+        rle::decode(codes, width, valid.count_set_bits(), &mut self.codes)?;
+        // Parquet stores no code for a NULL.
+        if self.codes.len() < first_row + rows {
+            self.codes.resize(first_row + rows, 0);
+            simd::spread(&mut self.codes[first_row..], &valid);
         }
-        nulls.iter().for_each(|&null| self.codes[null as usize] = 0);
+        self.valid.append_buffer(&valid);
         Ok(())
     }
 
     /// Builds the keys, dropping the first `rows`, which shared a page with the block but precede it.
     fn without_first(mut self, rows: usize) -> UInt16Array {
         self.codes.drain(..rows);
-        let nulls = (!self.nulls.is_empty()).then(|| {
-            let mut valid = vec![u8::MAX; self.codes.len().div_ceil(8)];
-            let nulls = self.nulls.iter().filter_map(|&null| (null as usize).checked_sub(rows));
-            nulls.for_each(|null| valid[null / 8] &= !(1 << (null % 8)));
-            NullBuffer::new(BooleanBuffer::new(valid.into(), 0, self.codes.len()))
-        });
+        let nulls =
+            Some(NullBuffer::new(self.valid.finish().slice(rows, self.codes.len()))).filter(|it| it.null_count() > 0);
         UInt16Array::new(self.codes.into(), nulls)
     }
 }

@@ -149,8 +149,7 @@ fn inspect_file(
     for group in 0..metadata.num_row_groups() {
         let rows = metadata.row_group_num_rows(group)? as u64;
         let parts = splitting.split(metadata, group, first_row..first_row + rows);
-        let live =
-            parts.map(|rows| rows.start..rows.start + entry.live_count(rows));
+        let live = parts.map(|rows| rows.start..rows.start + entry.live_count(rows));
         for block in live.filter(|rows| !rows.is_empty()) {
             groups_of_blocks.push((group, block.end - block.start));
             blocks.push(block);

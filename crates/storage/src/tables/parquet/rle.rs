@@ -3,7 +3,10 @@
 //! Each run is either one repeated number, or groups of eight numbers packed into `width` bits each. The `parquet`
 //! crate's decoder is private, and expands every code to its value.
 
+use arrow::array::BooleanBufferBuilder;
 use parquet::errors::ParquetError;
+
+use crate::simd;
 
 /// A packed group is loaded as one integer of this size, whatever its width.
 const WINDOW_BYTES: usize = 16;
@@ -38,24 +41,20 @@ pub(super) fn decode(mut bytes: &[u8], width: u8, count: usize, numbers: &mut Ve
     Ok(())
 }
 
-/// Calls `visit` with the position of each zero among the first `count` one-bit numbers in `bytes`.
-pub(super) fn for_each_zero(mut bytes: &[u8], count: usize, mut visit: impl FnMut(usize)) -> Result<(), ParquetError> {
+/// Appends the first `count` one-bit numbers in `bytes` to `bitmap`.
+pub(super) fn decode_bits(
+    mut bytes: &[u8],
+    count: usize,
+    bitmap: &mut BooleanBufferBuilder,
+) -> Result<(), ParquetError> {
     let mut start = 0;
     while start < count {
         let header = varint(&mut bytes).ok_or_else(|| corrupt("ends too soon"))?;
         let is_packed = header & 1 == 1;
         let length = ((header >> 1) * if is_packed { 8 } else { 1 }).min(count - start);
         match bytes.split_off(..if is_packed { length.div_ceil(8) } else { 1 }) {
-            Some(bits) if is_packed => {
-                for (place, mut zeros) in bits.iter().map(|byte| !byte).enumerate() {
-                    while zeros != 0 && 8 * place + (zeros.trailing_zeros() as usize) < length {
-                        visit(start + 8 * place + zeros.trailing_zeros() as usize);
-                        zeros &= zeros - 1;
-                    }
-                }
-            }
-            Some([0]) => (start..start + length).for_each(&mut visit),
-            Some([1]) => {}
+            Some(bits) if is_packed => bitmap.append_packed_range(0..length, bits),
+            Some(&[bit @ (0 | 1)]) => bitmap.append_n(length, bit == 1),
             _ => return Err(corrupt("does not say which of its rows are NULL")),
         }
         start += length;
@@ -83,7 +82,8 @@ const UNPACKERS: [Unpacker; 17] = {
 };
 
 fn unpack<const WIDTH: usize>(bytes: &[u8], groups: &mut [[u16; 8]]) {
-    for (place, group) in groups.iter_mut().enumerate() {
+    let done = simd::unpack_groups::<WIDTH>(bytes, groups);
+    for (place, group) in groups.iter_mut().enumerate().skip(done) {
         let rest = bytes.get(place * WIDTH..).unwrap_or_default();
         let window = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
         let bits = u128::from_le_bytes(window);

@@ -5,6 +5,11 @@
 
 #![allow(unsafe_code, reason = "only a check at run time shows that an instruction exists")]
 
+#[cfg(test)]
+mod tests;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
 use std::hint::select_unpredictable;
 use std::mem::MaybeUninit;
 
@@ -80,6 +85,19 @@ pub fn gathered<T: Copy + Default>(entries: &[T], codes: &[u16]) -> Vec<T> {
     }
 }
 
+/// Like [`gathered`], but a few entries are looked up in registers.
+pub fn gathered_words(entries: &[u32], codes: &[u16]) -> Vec<u32> {
+    #[cfg(target_arch = "x86_64")]
+    if x86::extensions() == x86::Extensions::Avx512 && entries.len() <= 32 {
+        let ((whole, rest), mut found) = (codes.as_chunks(), Vec::with_capacity(codes.len()));
+        // SAFETY: the processor has the features.
+        unsafe { x86::look_up(std::array::from_fn(|code| entries.get(code).copied().unwrap_or(0)), whole, &mut found) };
+        found.extend(gathered(entries, rest));
+        return found;
+    }
+    gathered(entries, codes)
+}
+
 /// The least and the greatest of `values`, unless there are none.
 pub fn bounds<T: Copy + Ord>(values: &[T]) -> Option<(T, T)> {
     let &first = values.first()?;
@@ -135,6 +153,21 @@ pub fn words_of(mask: &BooleanBuffer) -> Vec<u64> {
 /// Sets to `filling` those of `values` whose bit of `mask` is `bit`. Unlike a walk over the set bits, it never branches.
 pub fn fill_where<T: ArrowNativeType>(values: &mut [T], mask: &BooleanBuffer, bit: bool, filling: T) {
     fill_by_words(&mut values[..mask.len()], &words_of(mask), bit, filling);
+}
+
+/// Copies those of `others` that `mask` marks over the same rows of `values`.
+pub fn copy_where<T: Copy>(values: &mut [T], mask: &BooleanBuffer, others: &[T]) {
+    let words = words_of(mask);
+    vectorised(
+        #[inline(always)]
+        || {
+            for ((values, others), word) in values.chunks_mut(64).zip(others.chunks(64)).zip(words) {
+                for row in 0..values.len().min(others.len()) {
+                    values[row] = select_unpredictable(word >> row & 1 == 1, others[row], values[row]);
+                }
+            }
+        },
+    );
 }
 
 /// Like [`fill_where`], with the mask's [words](words_of).
@@ -211,106 +244,39 @@ pub(crate) fn compress_bits(bits: impl Iterator<Item = u64>, mask: &[u64], count
     None
 }
 
-#[cfg(target_arch = "x86_64")]
-mod x86 {
-    use std::arch::x86_64::*;
-    use std::sync::LazyLock;
-
-    #[derive(Clone, Copy, PartialEq, Eq)]
-    pub enum Extensions {
-        None,
-        Avx2,
-        /// With VBMI2. The earlier processors that lack it also slow their clocks for wide vectors.
-        Avx512,
-    }
-
-    #[inline]
-    pub fn extensions() -> Extensions {
-        macro_rules! has {
-            ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
+/// The inverse of [`compress`]: moves the first `values` to the rows that `mask` marks, and clears the others.
+pub(crate) fn spread(values: &mut [u16], mask: &BooleanBuffer) {
+    let mut source = mask.count_set_bits();
+    // Working backwards, no value is written over before it has been moved.
+    for (number, &word) in words_of(mask).iter().enumerate().rev() {
+        source -= word.count_ones() as usize;
+        #[cfg(target_arch = "x86_64")]
+        if x86::extensions() == x86::Extensions::Avx512 && 64 * (number + 1) <= values.len() {
+            // SAFETY: the processor has the features.
+            unsafe { x86::spread_word(values, (source, 64 * number), word) };
+            continue;
         }
-        static FOUND: LazyLock<Extensions> =
-            LazyLock::new(|| match has!("avx2", "fma", "bmi1", "bmi2", "lzcnt", "popcnt") {
-                true if has!("avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi2") => Extensions::Avx512,
-                true => Extensions::Avx2,
-                false => Extensions::None,
-            });
-        *FOUND
-    }
-
-    #[target_feature(enable = "avx2,fma,bmi1,bmi2,lzcnt,popcnt")]
-    pub fn with_avx2<T>(kernel: impl FnOnce() -> T) -> T {
-        kernel()
-    }
-
-    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,lzcnt,popcnt")]
-    pub fn with_avx512<T>(kernel: impl FnOnce() -> T) -> T {
-        kernel()
-    }
-
-    /// # Safety
-    ///
-    /// A `T` must be 2, 4 or 8 bytes of plain data.
-    #[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
-    pub unsafe fn compress<T>(values: &mut [[T; 64]], mask: &[u64]) -> usize {
-        let lanes = size_of::<__m512i>() / size_of::<T>();
-        let (words, first, mut kept) = (values.len(), values.as_mut_ptr().cast::<T>(), 0);
-        for (number, &word) in mask[..words].iter().enumerate() {
-            for part in 0..64 / lanes {
-                let bits = word >> (part * lanes) & u64::MAX >> (64 - lanes);
-                // SAFETY: the load is within `values`, and the store starts no later than the load did.
-                unsafe {
-                    let vector = _mm512_loadu_si512(first.add(64 * number + part * lanes).cast());
-                    let vector = match size_of::<T>() {
-                        2 => _mm512_mask_compress_epi16(vector, bits as u32, vector),
-                        4 => _mm512_mask_compress_epi32(vector, bits as u16, vector),
-                        _ => _mm512_mask_compress_epi64(vector, bits as u8, vector),
-                    };
-                    _mm512_storeu_si512(first.add(kept).cast(), vector);
-                }
-                kept += bits.count_ones() as usize;
-            }
+        if word == u64::MAX {
+            values.copy_within(source..source + 64, 64 * number);
+            continue;
         }
-        kept
-    }
-
-    /// # Safety
-    ///
-    /// A `T` must be 2 or 4 bytes of plain data.
-    #[target_feature(enable = "avx2")]
-    pub unsafe fn fill<T: Copy>(values: &mut [[T; 64]], words: &[u64], flip: u64, filling: T) {
-        let (lanes, fillings) = (size_of::<__m256i>() / size_of::<T>(), [filling; 16]);
-        // Both halves of a 4-byte value test the same bit.
-        let bits: [u16; 16] = std::array::from_fn(|half| 1 << (2 * half / size_of::<T>()));
-        // SAFETY: each array has at least the 32 bytes that are read.
-        let [fillings, bits] =
-            [fillings.as_ptr().cast(), bits.as_ptr().cast()].map(|it| unsafe { _mm256_loadu_si256(it) });
-        for (values, word) in values.iter_mut().zip(words) {
-            for part in 0..64 / lanes {
-                let own_bits = _mm256_and_si256(_mm256_set1_epi16(((word ^ flip) >> (part * lanes)) as i16), bits);
-                let (vector, is_filled) =
-                    (values[part * lanes..].as_mut_ptr().cast(), _mm256_cmpeq_epi16(own_bits, bits));
-                // SAFETY: the vector's lanes lie within the 64 values.
-                unsafe {
-                    _mm256_storeu_si256(vector, _mm256_blendv_epi8(_mm256_loadu_si256(vector), fillings, is_filled))
-                };
-            }
+        let mut next = source + word.count_ones() as usize;
+        for row in (64 * number..values.len().min(64 * (number + 1))).rev() {
+            let is_marked = word >> (row % 64) & 1 == 1;
+            next -= usize::from(is_marked);
+            values[row] = select_unpredictable(is_marked, values[next], 0);
         }
     }
+}
 
-    #[target_feature(enable = "bmi2,popcnt")]
-    pub fn compress_bits(bits: impl Iterator<Item = u64>, mask: &[u64], count: usize) -> Vec<u64> {
-        let (mut compressed, mut kept, mut open) = (vec![0; count / 64 + 1], 0, 0);
-        for (word, &marked) in bits.zip(mask) {
-            let shifted = u128::from(_pext_u64(word, marked)) << (kept % 64);
-            // The word that is being filled stays in a register, so that no step waits for the last one's store.
-            open |= shifted as u64;
-            compressed[kept / 64] = open;
-            let count = marked.count_ones() as usize;
-            open = std::hint::select_unpredictable(kept % 64 + count >= 64, (shifted >> 64) as u64, open);
-            kept += count;
-        }
-        compressed[kept / 64] = open;
-        compressed
+/// Unpacks `groups` of eight numbers of `WIDTH` bits each, if the processor has a quick instruction for that. It may
+/// leave the last few, or all, and returns how many it has done.
+pub(crate) fn unpack_groups<const WIDTH: usize>(bytes: &[u8], groups: &mut [[u16; 8]]) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if x86::extensions() == x86::Extensions::Avx512 {
+        // SAFETY: the processor has the features.
+        return unsafe { x86::unpack_groups::<WIDTH>(bytes, groups) };
     }
+    let _ = (bytes, groups);
+    0
 }
