@@ -12,6 +12,7 @@ use firstlight_model::Failure;
 
 use super::arrays::prefetch_first_rows;
 use super::buckets::Buckets;
+use super::column::Column;
 use super::error::failure;
 use super::radix::positions_by_group;
 use super::scatter::count_by_group;
@@ -40,13 +41,29 @@ impl Alignment {
     pub fn of_rows(hashes: &[u32], keys: &[ArrayRef]) -> Result<Alignment> {
         let buckets = Buckets::of(hashes);
         let contested = buckets.contested_rows(hashes, keys);
+        let comparator = |key: &ArrayRef| make_comparator(key, key, SortOptions::default()).map_err(failure);
+        let comparators: Vec<DynComparator> =
+            keys.iter().filter(|_| !contested.is_empty()).map(comparator).collect::<Result<_>>()?;
+        Ok(Alignment::of_buckets(buckets, hashes, &in_page_order(&contested, hashes, &comparators)))
+    }
+
+    /// The same for keys that have a word for each row, and the same word under every NULL. No string is looked at,
+    /// unless two keys share a hash.
+    pub fn of_columns(hashes: &[u32], keys: &[Column]) -> Alignment {
+        let buckets = Buckets::of(hashes);
+        let comparators = Vec::from_iter(keys.iter().map(|key| |a, b| key.compare(a, b)));
+        let contested = in_page_order(&buckets.contested_rows_of_columns(keys), hashes, &comparators);
+        Alignment::of_buckets(buckets, hashes, &contested)
+    }
+
+    fn of_buckets(buckets: Buckets, hashes: &[u32], contested: &[SortedRow]) -> Alignment {
         let Buckets { of_row: mut targets, last_rows } = buckets;
         let representatives = match contested.is_empty() {
             true => last_rows,
-            false => split_buckets(&mut targets, &last_rows, &in_page_order(&contested, hashes, keys)?),
+            false => split_buckets(&mut targets, &last_rows, contested),
         };
         let hashes = Vec::from_iter(representatives.iter().map(|&row| hashes[row as usize])).into();
-        Ok(Alignment { hashes, representatives: representatives.into(), targets, by_group: OnceCell::new() })
+        Alignment { hashes, representatives: representatives.into(), targets, by_group: OnceCell::new() }
     }
 
     /// Aligns the rows of several pages, given each page's hashes and all their keys end to end.
@@ -113,12 +130,10 @@ struct SortedRow {
 }
 
 /// Sorts `rows` by hash and then by key, and drops any that are named twice.
-fn in_page_order(rows: &[u32], hashes: &[u32], keys: &[ArrayRef]) -> Result<Vec<SortedRow>> {
+fn in_page_order(rows: &[u32], hashes: &[u32], comparators: &[impl Fn(usize, usize) -> Ordering]) -> Vec<SortedRow> {
     let mut entries = Vec::from_iter(rows.iter().map(|&row| u64::from(hashes[row as usize]) << 32 | u64::from(row)));
     entries.sort_unstable();
     entries.dedup();
-    let comparators = keys.iter().map(|key| make_comparator(key, key, SortOptions::default()).map_err(failure));
-    let comparators: Vec<DynComparator> = comparators.collect::<Result<_>>()?;
     let compare = |&a: &u64, &b: &u64| {
         let mut orderings = comparators.iter().map(|compare| compare(a as u32 as usize, b as u32 as usize));
         orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
@@ -134,7 +149,7 @@ fn in_page_order(rows: &[u32], hashes: &[u32], keys: &[ArrayRef]) -> Result<Vec<
             sorted.push(SortedRow { row: *entry as u32, starts_group });
         }
     }
-    Ok(sorted)
+    sorted
 }
 
 /// Turns `targets` from buckets into groups, by dividing the buckets of the `contested` rows. A row that is not among

@@ -41,6 +41,21 @@ pub(super) fn binary_of_values<'a>(values: impl ExactSizeIterator<Item = Option<
     Ok(Arc::new(BinaryArray::new(offsets(&ends)?, bytes.into(), nulls.finish())))
 }
 
+/// Like [`binary_of_values`], for values that are cheap to go through twice, so that the bytes never have to grow.
+pub(super) fn binary_of_measured<'a>(
+    values: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+    nulls: Option<NullBuffer>,
+) -> Result<ArrayRef> {
+    let total: usize = values.clone().map(<[u8]>::len).sum();
+    check_length(total)?;
+    let (mut bytes, mut offsets) = (Vec::with_capacity(total), vec![0; values.len() + 1]);
+    for (value, offset) in values.zip(&mut offsets[1..]) {
+        bytes.extend_from_slice(value);
+        *offset = bytes.len() as i32;
+    }
+    Ok(Arc::new(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls)))
+}
+
 /// A binary column of strings that are each given as a padded array and a length. Copying all of the array takes one
 /// instruction, where copying just the string would take a call.
 pub(super) fn binary_of_short(

@@ -6,8 +6,11 @@
 //! Invariant: the buckets that hold a row are numbered from zero, without gaps, in order of hash.
 
 use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use firstlight_storage::simd;
+
+use super::column::Column;
 
 /// With this many buckets for each row, one key in 64 finds its bucket taken.
 const BUCKETS_PER_ROW: u64 = 32;
@@ -49,11 +52,23 @@ impl Buckets {
                     );
                 }
             }
-            if let Some(nulls) = key.nulls() {
-                self.find(|a, b| nulls.is_valid(a) != nulls.is_valid(b), &mut rows);
-            }
+            self.find_differing_nulls(key.nulls(), &mut rows);
         }
         rows
+    }
+
+    /// The same for keys that have a word for each row, and the same word under every NULL.
+    pub fn contested_rows_of_columns(&self, keys: &[Column]) -> Vec<u32> {
+        let mut rows = Vec::new();
+        for key in keys {
+            self.find_differing(&key.words, &mut rows);
+            self.find_differing_nulls(key.nulls.as_ref(), &mut rows);
+        }
+        rows
+    }
+
+    fn find_differing_nulls(&self, nulls: Option<&NullBuffer>, found: &mut Vec<u32>) {
+        nulls.into_iter().for_each(|nulls| self.find(|a, b| nulls.is_valid(a) != nulls.is_valid(b), found));
     }
 
     fn find_differing<T: Copy + Eq>(&self, words: &[T], found: &mut Vec<u32>) {

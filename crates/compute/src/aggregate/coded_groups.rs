@@ -31,6 +31,11 @@ impl CodedGroups {
         CodedGroups { codes: codes.into(), group_of_code: (0..groups as u32).collect() }
     }
 
+    /// Whether the codes are so few that every tile is counted by comparisons.
+    pub fn are_compared(&self) -> bool {
+        self.group_of_code.len() <= COMPARED_CODES_MAX
+    }
+
     /// How many of the rows that `mask` marks each of the `groups` has.
     pub fn count(&self, mask: Option<&BooleanBuffer>, groups: usize) -> Vec<i64> {
         self.by_group(count_codes(&self.codes, mask, self.group_of_code.len()), groups, |a, b| a + b)
@@ -48,9 +53,18 @@ impl CodedGroups {
         let span = self.group_of_code.len();
         let mut totals = Totals::new(span + 1, values.len());
         let (mask, mut copy) = (mask.map(simd::words_of), [0; TILE_ROWS]);
+        let mut terms = Vec::new();
         for tile in Tile::all(&self.codes, mask.as_deref()) {
             let values = &values[tile.first_row..][..tile.codes.len()];
-            totals.add_rows(tile.routes(&mut copy, span), values, move |sum, _, value| add(sum, term(value)));
+            let routes = tile.routes(&mut copy, span);
+            // Splitting a double into limbs takes many operations, which are vectorised only in a loop of their own.
+            if size_of::<V>() >= size_of::<f64>() && size_of::<T>() > size_of::<i128>() {
+                terms.clear();
+                simd::extend_mapped(&mut terms, values, term);
+                totals.add_rows(routes, &terms, move |sum, _, term| add(sum, term));
+            } else {
+                totals.add_rows(routes, values, move |sum, _, value| add(sum, term(value)));
+            }
         }
         self.by_group(totals.finish(add), groups, add)
     }

@@ -3,17 +3,18 @@
 //! Invariant: two rows that are not NULL have the same word exactly when they have the same value. A byte string's word
 //! is its place in a dictionary of the chunk's own, so no loop over the rows ever touches a string.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder, make_array};
-use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use arrow_select::dictionary::garbage_collect_any_dictionary;
 use firstlight_storage::simd;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::arrays::{SHORT_BYTES, binary_of_short, binary_of_values};
+use super::arrays::{SHORT_BYTES, binary_of_measured, binary_of_short};
 use super::dictionary::{DictionaryEncoded, logical_nulls};
 use super::encoding::{Encoding, cast};
 use super::error::failure;
@@ -34,9 +35,19 @@ pub(super) struct Column {
 impl Column {
     /// Makes a column with a word for each row.
     pub fn new(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
-        let mut column = Column::of_entries(encoding, batches)?;
-        let entries = std::mem::take(&mut column.words);
-        Ok(Column { words: column.for_rows(entries), codes: None, ..column })
+        Ok(Column::of_entries(encoding, batches)?.into_rows(None))
+    }
+
+    /// The column of some `rows`, or of all, with a word for each.
+    pub fn into_rows(mut self, rows: Option<&[u32]>) -> Column {
+        let (words, nulls) = match rows {
+            Some(rows) => self.words_of(rows),
+            None => {
+                let entries = std::mem::take(&mut self.words);
+                (self.for_rows(entries), self.nulls.take())
+            }
+        };
+        Column { words, nulls, codes: None, ..self }
     }
 
     /// Like [`new`](Self::new), but if the batches are [`DictionaryEncoded`] there is only a word for each dictionary
@@ -78,10 +89,6 @@ impl Column {
         self.codes.as_ref()
     }
 
-    pub fn is_of_strings(&self) -> bool {
-        self.stored_type == DataType::Binary
-    }
-
     /// Expands a value for each of `words` into a value for each row.
     pub fn for_rows<T: Copy + Default>(&self, for_words: Vec<T>) -> Vec<T> {
         match &self.codes {
@@ -117,21 +124,32 @@ impl Column {
         if self.stored_type != DataType::Binary {
             return self.words.iter().map(|&word| word as u64).collect();
         }
-        let digests: Vec<u64> = (0..self.strings.spans.len()).map(|code| xxh3_64(self.strings.get(code))).collect();
+        let digests: Vec<u64> = self.strings.spans.iter().map(|span| span.digest).collect();
         self.words.iter().map(|&code| digests.get(code as usize).copied().unwrap_or(0)).collect()
     }
 
-    /// Every row, in its stored form.
-    pub fn all(mut self) -> Result<ArrayRef> {
-        let words = std::mem::take(&mut self.words);
-        self.store(self.for_rows(words), self.nulls.clone())
+    /// The order of two rows' values, with NULL first. The column must have a word for each row.
+    pub fn compare(&self, a: usize, b: usize) -> Ordering {
+        let word = |row: usize| self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)).then(|| self.words[row]);
+        match (word(a), word(b)) {
+            (Some(a), Some(b)) if a != b && self.stored_type == DataType::Binary => {
+                self.strings.get(a as usize).cmp(self.strings.get(b as usize))
+            }
+            (a, b) => a.cmp(&b),
+        }
     }
 
     /// Some of the rows, in their stored form.
     pub fn take(&self, rows: &[u32]) -> Result<ArrayRef> {
-        let valid = |nulls: &NullBuffer| rows.iter().map(|&row| nulls.is_valid(row as usize)).collect();
+        let (words, nulls) = self.words_of(rows);
+        self.store(words, nulls)
+    }
+
+    fn words_of(&self, rows: &[u32]) -> (Vec<i64>, Option<NullBuffer>) {
+        let valid =
+            |nulls: &NullBuffer| BooleanBuffer::collect_bool(rows.len(), |it| nulls.is_valid(rows[it] as usize));
         let word = |row: usize| self.words[self.codes.as_ref().map_or(row, |codes| codes[row].into())];
-        self.store(rows.iter().map(|&row| word(row as usize)).collect(), self.nulls.as_ref().map(valid))
+        (rows.iter().map(|&row| word(row as usize)).collect(), self.nulls.as_ref().map(|nulls| valid(nulls).into()))
     }
 
     /// Words of this column in their stored form, with zeros under the NULLs.
@@ -144,8 +162,8 @@ impl Column {
                 return binary_of_short(words.iter().map(|&code| entries[code as usize]), nulls);
             }
             let valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-            let value = |(row, &code)| valid(row).then(|| self.strings.get(code as usize));
-            return binary_of_values(words.iter().enumerate().map(value));
+            let value = |(row, &code)| if valid(row) { self.strings.get(code as usize) } else { &[] };
+            return binary_of_measured(words.iter().enumerate().map(value), nulls.clone());
         }
         for_each_null(nulls.as_ref(), |row| words[row] = 0);
         Ok(match self.stored_type {
@@ -201,14 +219,21 @@ fn append(stored: &ArrayRef, strings: &mut StringInterner, words: &mut Vec<i64>)
 #[derive(Default)]
 struct StringInterner {
     bytes: Vec<u8>,
-    spans: Vec<(usize, usize)>,
+    spans: Vec<Span>,
     /// Each string's hash and code, while strings are being added.
     codes: HashTable<(u64, u32)>,
 }
 
+#[derive(Clone, Copy)]
+struct Span {
+    start: usize,
+    end: usize,
+    digest: u64,
+}
+
 impl StringInterner {
     fn get(&self, code: usize) -> &[u8] {
-        let (start, end) = self.spans[code];
+        let Span { start, end, .. } = self.spans[code];
         &self.bytes[start..end]
     }
 
@@ -233,7 +258,7 @@ impl StringInterner {
             return code;
         }
         let code = self.spans.len() as u32;
-        self.spans.push((self.bytes.len(), self.bytes.len() + value.len()));
+        self.spans.push(Span { start: self.bytes.len(), end: self.bytes.len() + value.len(), digest: hash });
         self.bytes.extend_from_slice(value);
         self.codes.insert_unique(hash, (hash, code), |&(hash, _)| hash);
         code

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, make_array, new_empty_array, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int64Array, make_array, new_empty_array, new_null_array};
 use arrow::compute::{CastOptions, SortOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, IntervalMonthDayNanoType, UInt64Type,
@@ -13,10 +13,12 @@ use arrow::datatypes::{
 use arrow::row::{RowConverter, SortField};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use firstlight_model::Failure;
+use firstlight_storage::simd;
 use firstlight_storage::tables::expand;
 
 use super::comparable;
 use super::error::failure;
+use super::numbers::all_fit_in_words;
 use crate::error::Result;
 
 /// The most digits that always fit in 64 bits.
@@ -114,11 +116,16 @@ impl Encoding {
             }
             Scheme::Float => {
                 let floats = cast(array, &DataType::Float64)?;
-                Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Int64Type>(float_to_word))
+                let words = simd::mapped(floats.as_primitive::<Float64Type>().values(), float_to_word);
+                Arc::new(Int64Array::new(words.into(), floats.nulls().cloned()))
             }
             Scheme::ShortDecimal => {
                 let narrow = |value| i64::try_from(value).map_err(|_| self.too_many_digits());
-                Arc::new(typed()?.as_primitive::<Decimal128Type>().try_unary::<_, Int64Type, _>(narrow)?)
+                let decimals = typed()?.as_primitive::<Decimal128Type>().clone();
+                Arc::new(match all_fit_in_words(decimals.values()) {
+                    true => decimals.unary::<_, Int64Type>(|value| value as i64),
+                    false => decimals.try_unary(narrow)?,
+                })
             }
             Scheme::Row | Scheme::KeyRow => {
                 let values = if self.is_verbatim { typed()? } else { comparable(typed()?) };

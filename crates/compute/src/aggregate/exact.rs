@@ -69,14 +69,15 @@ impl<'a> ExactNumber<'a> {
             _ => return unscaled(f64::NAN),
         }
         // Three digits hold at least 62 bits. The rest can only break a tie, for which their sign is enough.
-        let mut digits = self.digits().rev();
-        let (place, top) = digits
-            .by_ref()
-            .take(3)
-            .fold((UNIT_PLACE, 0), |(_, top), (place, digit)| (place, (top << DIGIT_BITS) + digit));
-        let rest = digits.map(|(_, digit)| digit.signum()).find(|&sign| sign != 0).unwrap_or(0);
-        let exponent = (place as i32 - UNIT_PLACE as i32) * DIGIT_BITS as i32 - 2;
-        Scaled { significand: (4 * top + rest) as f64, exponent }
+        let Some((&lowest, digits)) = self.0.split_first() else { return Scaled { significand: 0.0, exponent: -2 } };
+        let digits = digits.as_chunks().0;
+        let (rest, top) = digits.split_at(digits.len().saturating_sub(3));
+        let top = top.iter().rfold(0, |top, &digit| (top << DIGIT_BITS) + i128::from(i32::from_le_bytes(digit)));
+        let sign = rest.iter().map(|&digit| i32::from_le_bytes(digit).signum()).rfind(|&sign| sign != 0).unwrap_or(0);
+        let exponent = (i32::from(lowest) + rest.len() as i32 - UNIT_PLACE as i32) * DIGIT_BITS as i32 - 2;
+        // Each half is exact as a double, so only their sum is rounded. Converting 128 bits at once is a slow call.
+        let (whole, half) = (4 * top + i128::from(sign), 1_i64 << 50);
+        Scaled { significand: (whole >> 50) as i64 as f64 * half as f64 + (whole as i64 & (half - 1)) as f64, exponent }
     }
 
     /// A sum of integers as an integer, if it fits.
@@ -103,7 +104,10 @@ impl Scaled {
     }
 
     pub fn to_f64(self) -> f64 {
-        canonical_nan(libm::scalbn(self.significand, self.exponent))
+        canonical_nan(match self.exponent {
+            ordinary @ -1000..1000 => self.significand * f64::from_bits(((1023 + ordinary) as u64) << 52),
+            extreme => libm::scalbn(self.significand, extreme),
+        })
     }
 
     pub fn sqrt(self) -> f64 {

@@ -3,12 +3,14 @@
 //! The batches are only held until the chunk ends. Seeing all of a column at once tells us its range and its number of
 //! groups, so each state is then built by one tight loop, straight into the page's order, and nothing ever grows.
 
+use std::sync::Arc;
+
 use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use firstlight_model::{BlockId, Failure};
 
 use super::alignment::Alignment;
-use super::column::Column;
+use super::column::{Column, for_each_null};
 use super::combining::ROWS_AT_ONCE_MAX;
 use super::encoding::Encoding;
 use super::grouping::{Groups, keys_of_many_groups};
@@ -179,7 +181,8 @@ fn group(encodings: &[Encoding], keys: Vec<Vec<ArrayRef>>, rows: usize) -> Resul
     let reserve_to_align = |count: usize| reserve_if_large(count * (ALIGNMENT_BYTES + KEY_BYTES * encodings.len()));
     if let Some(keys) = keys_of_many_groups(encodings, &keys, rows)? {
         reserve_to_align(rows)?;
-        return align(keys, rows, None);
+        let alignment = Alignment::of_rows(&hash::of_keys(&keys, rows), &keys)?;
+        return Ok((arrange_keys(&alignment, &keys)?, row_groups(alignment, None)));
     }
     let keys = encodings.iter().zip(keys).map(|(encoding, batches)| Column::of_entries(encoding, &batches));
     let keys = keys.collect::<Result<Vec<_>>>()?;
@@ -189,21 +192,20 @@ fn group(encodings: &[Encoding], keys: Vec<Vec<ArrayRef>>, rows: usize) -> Resul
     let groups = Groups::among(&keys, rows);
     let count = groups.as_ref().map_or(rows, |groups| groups.representatives.len());
     reserve_to_align(count)?;
-    let stored = |key: Column| match &groups {
-        Some(groups) => key.take(&groups.representatives),
-        None => key.all(),
-    };
-    align(keys.into_iter().map(stored).collect::<Result<_>>()?, count, groups)
+    let representatives = groups.as_ref().map(|groups| &groups.representatives[..]);
+    let mut keys = Vec::from_iter(keys.into_iter().map(|key| key.into_rows(representatives)));
+    keys.iter_mut().for_each(|key| for_each_null(key.nulls.as_ref(), |row| key.words[row] = 0));
+    let alignment = Alignment::of_columns(&hash::of_columns(&keys), &keys);
+    let stored = keys.into_iter().map(|key| key.take(alignment.representatives().values()));
+    let columns = [Ok(Arc::new(alignment.hashes()) as ArrayRef)].into_iter().chain(stored).collect::<Result<_>>()?;
+    Ok((columns, row_groups(alignment, groups)))
 }
 
-/// Aligns so many stored `keys`: one for each of the `groups` if hashing found those, and otherwise every row's.
-fn align(keys: Vec<ArrayRef>, count: usize, groups: Option<Groups>) -> Result<(Vec<ArrayRef>, RowGroups)> {
-    let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
-    let columns = arrange_keys(&alignment, &keys)?;
-    drop(keys);
+/// Each row's place in the page, given the alignment of the `groups` if hashing found those, and otherwise of the rows.
+fn row_groups(alignment: Alignment, groups: Option<Groups>) -> RowGroups {
     let (group_of_row, sizes) = match groups {
         Some(groups) => groups.into_page_order(alignment.targets(), alignment.groups()),
         None => alignment.into_targets_and_sizes(),
     };
-    Ok((columns, RowGroups::listed(group_of_row, sizes)))
+    RowGroups::listed(group_of_row, sizes)
 }

@@ -6,10 +6,7 @@
 //! when there are few possible codes, and otherwise in a hash table of integers.
 //!
 //! A page has to be put in order anyway, and its [alignment](super::alignment) finds any groups that are the same. So
-//! where the groups are many, that gets all the rows. But strings are costly to copy and hash, so a small cache of recent
-//! keys first spares it their repeats.
-
-use std::hint::select_unpredictable;
+//! where the groups are many, that gets all the rows.
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::{concat, take};
@@ -31,9 +28,6 @@ const MAX_HASHED_GROUPS: usize = 1 << 12;
 /// How many rows are looked at to foresee that.
 const PROBED_ROWS: usize = 1 << 10;
 
-/// The slots in the cache of recent keys. It is tried on as many rows, and given up if under a third of those hit.
-const CACHE_SLOTS: usize = 1 << 13;
-
 /// Codes stay below this, which leaves room for NULL's.
 const MAX_CODES: u64 = u32::MAX as u64;
 
@@ -50,11 +44,10 @@ impl Groups {
     /// Groups `rows` rows by `keys`, or returns `None` if there turn out to be too many groups.
     pub fn among(keys: &[Column], rows: usize) -> Option<Groups> {
         let (first, others) = keys.split_first()?;
-        let may_cache = keys.iter().any(Column::is_of_strings);
-        let pack = |codes: Codes, key| codes.pack(Codes::of(key, may_cache)?, may_cache);
-        let mut codes = others.iter().try_fold(Codes::of(first, may_cache)?, pack)?;
+        let pack = |codes: Codes, key| codes.pack(Codes::of(key)?);
+        let mut codes = others.iter().try_fold(Codes::of(first)?, pack)?;
         if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
-            codes = Codes::of_words(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS, may_cache)?;
+            codes = Codes::by_hashing(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS)?;
         }
         let step = |(_, size), row: usize, _| (row as u32, size + 1);
         let merge = |a: (u32, u32), b: (u32, u32)| (a.0.max(b.0), a.1 + b.1);
@@ -123,7 +116,7 @@ struct Codes {
 }
 
 impl Codes {
-    fn of(key: &Column, may_cache: bool) -> Option<Codes> {
+    fn of(key: &Column) -> Option<Codes> {
         let (least, greatest) = key.bounds();
         let (entries, range) = (&key.words, greatest.abs_diff(least));
         // A dictionary has far fewer entries than there are rows, so hash the entries, however many are distinct.
@@ -137,7 +130,7 @@ impl Codes {
             true => {
                 Codes { codes: simd::mapped(entries, move |word| word.wrapping_sub(least) as u32), span: range + 1 }
             }
-            false => Codes::of_words(entries.iter().map(|&word| word as u64), max_distinct, may_cache)?,
+            false => Codes::by_hashing(entries.iter().map(|&word| word as u64), max_distinct)?,
         };
         let mut codes = key.for_rows(codes);
         // NULL gets the code after all the others.
@@ -147,44 +140,17 @@ impl Codes {
     }
 
     /// Appends the next key's codes as a further digit. If the result would not fit in 32 bits, the pairs are hashed.
-    fn pack(mut self, next: Codes, may_cache: bool) -> Option<Codes> {
+    fn pack(mut self, next: Codes) -> Option<Codes> {
         let span = self.span * next.span;
         if span > MAX_CODES {
             let pairs = self.codes.iter().zip(&next.codes);
-            return Codes::of_words(
+            return Codes::by_hashing(
                 pairs.map(|(&code, &digit)| u64::from(code) << 32 | u64::from(digit)),
                 MAX_HASHED_GROUPS,
-                may_cache,
             );
         }
         self.codes.iter_mut().zip(&next.codes).for_each(|(code, digit)| *code = *code * next.span as u32 + digit);
         Some(Codes { span, ..self })
-    }
-
-    fn of_words(
-        words: impl ExactSizeIterator<Item = u64> + Clone,
-        max_distinct: usize,
-        may_cache: bool,
-    ) -> Option<Codes> {
-        Codes::by_hashing(words.clone(), max_distinct).or_else(|| {
-            let trial = may_cache.then(|| Codes::by_caching(words.clone().take(CACHE_SLOTS)))?;
-            (3 * trial.span <= 2 * trial.codes.len() as u64).then(|| Codes::by_caching(words))
-        })
-    }
-
-    /// Gives a new code to each word that is not in a direct-mapped cache. A miss replaces the slot, so nothing branches.
-    fn by_caching(words: impl ExactSizeIterator<Item = u64> + Clone) -> Codes {
-        // Every slot starts with the first word, so none is ever empty.
-        let mut slots = vec![(words.clone().next().unwrap_or(0), 0u32); CACHE_SLOTS];
-        let (mut codes, mut span) = (vec![0; words.len()], 1);
-        for (code, word) in codes.iter_mut().zip(words) {
-            let slot = &mut slots[table_hash(word) % CACHE_SLOTS];
-            let is_miss = slot.0 != word;
-            *code = select_unpredictable(is_miss, span, slot.1);
-            *slot = (word, *code);
-            span += u32::from(is_miss);
-        }
-        Codes { codes, span: span.into() }
     }
 
     /// Numbers the distinct words in order of appearance, unless there are more than `max_distinct`.
@@ -193,13 +159,7 @@ impl Codes {
         let mut slots = vec![0u32; (4 * max_distinct.min(words.len())).next_power_of_two()];
         let mask = slots.len() - 1;
         let (mut codes, mut distinct) = (vec![0; words.len()], Vec::new());
-        let mut last = None;
         for (code, word) in codes.iter_mut().zip(words) {
-            // Wide words of few values are mostly truncated times, which come in runs.
-            if let Some((_, same)) = last.filter(|&(before, _)| before == word) {
-                *code = same;
-                continue;
-            }
             let mut place = table_hash(word) & mask;
             while slots[place] != 0 && distinct[slots[place] as usize - 1] != word {
                 place = (place + 1) & mask;
@@ -212,7 +172,6 @@ impl Codes {
                 slots[place] = distinct.len() as u32;
             }
             *code = slots[place] - 1;
-            last = Some((word, *code));
         }
         Some(Codes { codes, span: distinct.len() as u64 })
     }

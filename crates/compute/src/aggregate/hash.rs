@@ -9,7 +9,7 @@ use firstlight_model::mix;
 use firstlight_storage::simd;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::column::for_each_null;
+use super::column::{Column, for_each_null};
 use super::encoding::widen;
 use crate::page::Page;
 
@@ -48,10 +48,21 @@ pub(super) fn of_keys(keys: &[ArrayRef], rows: usize) -> Vec<u32> {
             return simd::mapped(words.values(), of_word);
         }
     }
-    let mut states = simd::mapped(&digests(first), |digest| mix(0, digest));
-    for key in others {
-        states.iter_mut().zip(digests(key)).for_each(|(state, digest)| *state = mix(*state, digest));
-    }
+    of_digests(keys.iter().map(digests))
+}
+
+/// The same for keys that have a word for each row. A string is hashed once, however many rows have it.
+pub(super) fn of_columns(keys: &[Column]) -> Vec<u32> {
+    of_digests(keys.iter().map(|key| {
+        let mut digests = key.digests();
+        for_each_null(key.nulls.as_ref(), |row| digests[row] = NULL_DIGEST);
+        digests
+    }))
+}
+
+fn of_digests(mut keys: impl Iterator<Item = Vec<u64>>) -> Vec<u32> {
+    let first = simd::mapped(&keys.next().unwrap_or_default(), |digest| mix(0, digest));
+    let states = keys.fold(first, |states, digests| simd::zipped(&states, &digests, mix));
     simd::mapped(&states, |state| (state >> 32) as u32)
 }
 

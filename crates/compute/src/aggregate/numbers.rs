@@ -32,6 +32,11 @@ pub(super) fn to_double(integer: i128) -> f64 {
     i64::try_from(integer).map_or_else(|_| from_wide(integer), |narrow| narrow as f64)
 }
 
+/// Whether each of the `integers` fits in 64 bits.
+pub(super) fn all_fit_in_words(integers: &[i128]) -> bool {
+    integers.iter().fold(0, |excess, &integer| excess | ((integer >> 64) as i64 ^ (integer as i64 >> 63))) == 0
+}
+
 /// Divides by a positive number, rounding halves away from zero.
 pub(super) fn divide_rounding(dividend: i256, divisor: i256) -> Option<i256> {
     let half = divisor >> 1;

@@ -54,6 +54,11 @@ impl Aggregation {
         self.layout.totals(self.states(page))
     }
 
+    /// One measure of every row, if there is such a measure.
+    pub fn totals_of(&self, measure: usize, page: &Page) -> Option<Vec<f64>> {
+        self.layout.measured_columns(self.states(page)).nth(measure).map(|(state, column)| state.totals(column))
+    }
+
     /// What each observed block added to each row, or `None` if this aggregation keeps no observations.
     pub fn observations<'a>(&self, page: &'a Page) -> Option<Observations<'a>> {
         let column = page.batch().columns().last().filter(|_| self.observable)?;

@@ -43,7 +43,7 @@ impl RowGroups {
     }
 
     pub fn list(&self) -> &[u32] {
-        let of_codes = |coded: &CodedGroups| simd::gathered(&coded.group_of_code, &coded.codes);
+        let of_codes = |coded: &CodedGroups| simd::gathered_words(&coded.group_of_code, &coded.codes);
         self.list.get_or_init(|| self.coded.as_ref().map(of_codes).unwrap_or_default())
     }
 
@@ -86,18 +86,17 @@ impl<'a> Routes<'a> {
         list
     }
 
-    /// Each group's count of these rows. If the others are few, it visits only those.
+    /// Each group's count of these rows. If the others are fewer, it counts those.
     pub fn count(&self) -> ScalarBuffer<i64> {
         let Some(mask) = &self.mask else { return self.all.sizes.clone() };
-        if let Some(coded) = &self.all.coded {
+        if let Some(coded) = self.all.coded.as_ref().filter(|coded| coded.are_compared()) {
             return coded.count(Some(mask), self.groups()).into();
         }
-        if 5 * mask.count_set_bits() <= 4 * mask.len() {
-            return ScalarBuffer::from(count_by_group(&self.list(), self.groups() + 1)).slice(0, self.groups());
+        if 2 * mask.count_set_bits() <= mask.len() {
+            return self.all.pick(&Selection::new(mask)).sizes;
         }
-        let (mut counts, list) = (self.all.sizes.to_vec(), self.all.list());
-        (!mask).set_indices().for_each(|row| counts[list[row] as usize] -= 1);
-        counts.into()
+        let others = self.all.pick(&Selection::new(&!mask)).sizes;
+        simd::zipped(&self.all.sizes, &others, |all, others| all - others).into()
     }
 
     /// Each group's sum of `term` of its rows' `values`. The order of the additions is not fixed, so `add` must be exact.

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeTypeOp, DataType, Int32Type, Int64Type};
+use firstlight_storage::simd;
 
 use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{SHORT_BYTES, binary_of_short, binary_of_values, first_short_bytes};
-use crate::aggregate::column::for_each_null;
+use crate::aggregate::column::{Column, for_each_null};
 use crate::error::Result;
 
 pub(super) fn accumulate(input: &ComparedArgument, greatest: bool, rows: &GroupedRows) -> Result<ArrayRef> {
@@ -22,12 +23,17 @@ pub(super) fn accumulate(input: &ComparedArgument, greatest: bool, rows: &Groupe
             (rows.route(&input.selection), batches.iter().flat_map(|batch| batch.as_binary::<i32>()));
         return extreme_strings(routes.iter().zip(values), rows.groups, greatest);
     }
-    let column = input.column(rows)?.into_ordered();
-    let mask = rows.mask(&input.selection);
-    let mut extremes = Extremes::new(rows.groups, greatest, mask.is_some() || rows.sizes.contains(&0));
-    extremes.offer(rows.group_of_row(), column.words.iter().copied(), mask.as_ref());
-    let (words, nulls) = extremes.finish();
-    column.store(words, nulls)
+    let (column, routes) =
+        (Column::of_entries(&input.encoding, batches)?.into_ordered(), rows.routes(&input.selection));
+    // A word's merit is greater the more extreme it is, and zero for the least extreme of all.
+    let flip = if greatest { i64::MIN } else { i64::MAX };
+    let (words, merit) = (&column.words[..], move |word: i64| (word ^ flip) as u64);
+    let merits = match column.codes() {
+        Some(codes) => routes.sum(codes, move |code| merit(words[usize::from(code)]), u64::max),
+        None => routes.sum(words, merit, u64::max),
+    };
+    let nulls = merits.contains(&0).then(|| simd::marked(&rows.counts(&input.selection), |count| count > 0).into());
+    column.store(simd::mapped(&merits, move |merit| merit as i64 ^ flip), nulls)
 }
 
 pub(super) fn merge(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -> Result<ArrayRef> {

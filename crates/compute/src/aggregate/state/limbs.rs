@@ -11,8 +11,8 @@ use std::ops::RangeInclusive;
 use arrow::array::ArrayRef;
 use firstlight_storage::simd;
 
-use super::short_sums;
 use super::terms::{EXPONENT_BIAS, FRACTION_BITS, UNIT_BIT};
+use super::{short_sums, word_sums};
 use crate::aggregate::exact::DIGIT_BITS;
 use crate::aggregate::routes::Routes;
 use crate::error::Result;
@@ -84,6 +84,14 @@ where
 
     let bits = exponents.map(|exponent| exponent + UNIT_BIT - EXPONENT_BIAS);
     let lowest = bits[0] / DIGIT_BITS;
+    // The usual two limbs, of a sum of not very many rows, are one 128-bit integer.
+    let as_word = |group: usize| {
+        let [low, high] = [0, 1].map(|limb| (i128::from(sums[group][limb]), bits[limb] - lowest * DIGIT_BITS));
+        (high.0.unsigned_abs() < 1 << (126 - high.1)).then(|| (low.0 << low.1) + (high.0 << high.1))
+    };
+    if let Some(encoded) = (N == 2).then(|| word_sums::encode(lowest, routes.groups(), as_word)).flatten() {
+        return Ok(encoded);
+    }
     let of_group = |group: usize| {
         let mut cells = [0; short_sums::PLACES_MAX];
         for (bit, &limb) in bits.iter().zip(&sums[group]) {

@@ -16,6 +16,9 @@ const MAX_PAIR_BITS: u32 = 2 * radix::TWO_PASS_BITS;
 /// A bitmap with this many bits for each row is still quicker to clear and scan than the rows are to sort.
 const BITMAP_BITS_PER_ROW: u64 = 128;
 
+/// A cache of so many bits' worth of pairs stays in the processor's nearest one.
+const CACHE_BITS: u32 = 13;
+
 /// Each group's distinct words in order, end to end.
 pub(super) struct DistinctWords {
     pub ends: Vec<usize>,
@@ -86,6 +89,9 @@ fn by_sorting<T>(mut pairs: Vec<T>, bits: u32, counted: bool) -> (Vec<u64>, Opti
 where
     T: Copy + Default + Eq + Into<u64>,
 {
+    if !counted {
+        drop_recent_repeats(&mut pairs);
+    }
     radix::sort(&mut pairs, bits, T::into);
     let counts = counted.then(|| pairs.chunk_by(T::eq).map(|repeats| repeats.len() as i64).collect());
     // Unlike `dedup`, this does not branch on whether a pair is new, which is unpredictable.
@@ -96,4 +102,18 @@ where
         kept += usize::from(last.replace(pair) != Some(pair));
     }
     (pairs[..kept].iter().map(|&pair| pair.into()).collect(), counts)
+}
+
+/// Drops each pair that is still in a direct-mapped cache, which costs far less than sorting it.
+fn drop_recent_repeats<T: Copy + Eq + Into<u64>>(pairs: &mut Vec<T>) {
+    let Some(&first) = pairs.first().filter(|_| pairs.len() > 1 << CACHE_BITS) else { return };
+    // Every slot starts with the first pair, so none is ever empty.
+    let (mut recent, mut kept) = (vec![first; 1 << CACHE_BITS], 1);
+    for place in 1..pairs.len() {
+        let pair = pairs[place];
+        let slot = pair.into().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - CACHE_BITS);
+        pairs[kept] = pair;
+        kept += usize::from(std::mem::replace(&mut recent[slot as usize], pair) != pair);
+    }
+    pairs.truncate(kept);
 }

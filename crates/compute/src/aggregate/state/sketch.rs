@@ -6,6 +6,7 @@
 
 use arrow::array::ArrayRef;
 use firstlight_model::mix;
+use firstlight_storage::simd;
 
 use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
@@ -21,12 +22,12 @@ const SPARSE_ENTRY_BYTES: usize = 3;
 type Register = (u16, u8);
 
 pub(super) fn accumulate(input: &ComparedArgument, rows: &GroupedRows) -> Result<ArrayRef> {
-    let register = |digest| {
-        let hash = mix(0, digest);
+    let register = |hash: u64| {
         let rank = ((hash << INDEX_BITS).leading_zeros() as usize + 1).min(MAX_RANK);
         ((hash >> (64 - INDEX_BITS)) as u16, rank as u8)
     };
-    let registers: Vec<Register> = input.column(rows)?.digests().into_iter().map(register).collect();
+    let registers: Vec<Register> =
+        simd::mapped(&simd::mapped(&input.column(rows)?.digests(), |digest| mix(0, digest)), register);
     let mut sketches = Sketches::new();
     rows.for_each_group(&input.selection, &registers, |group| {
         group.iter().for_each(|&register| sketches.raise(register));
@@ -83,8 +84,9 @@ fn sparse_registers(sketch: &[u8]) -> impl Iterator<Item = Register> {
 /// Builds a column of sketches, a group at a time.
 struct Sketches {
     ranks: Vec<u8>,
-    /// The registers that are not zero, unless `dense`.
-    nonzero: Vec<u16>,
+    /// A bit for each register that is not zero, unless `dense`, and a bit for each word of those that has any.
+    nonzero: [u64; REGISTERS / 64],
+    nonzero_words: [u64; REGISTERS / 64 / 64],
     dense: bool,
     bytes: Vec<u8>,
     ends: Vec<usize>,
@@ -92,15 +94,21 @@ struct Sketches {
 
 impl Sketches {
     fn new() -> Sketches {
-        Sketches { ranks: vec![0; REGISTERS], nonzero: Vec::new(), dense: false, bytes: Vec::new(), ends: Vec::new() }
+        Sketches {
+            ranks: vec![0; REGISTERS],
+            nonzero: [0; _],
+            nonzero_words: [0; _],
+            dense: false,
+            bytes: Vec::new(),
+            ends: Vec::new(),
+        }
     }
 
     fn raise(&mut self, (index, rank): Register) {
-        let register = &mut self.ranks[usize::from(index)];
-        if *register == 0 {
-            self.nonzero.push(index);
-        }
-        *register = rank.max(*register);
+        let index = usize::from(index) % REGISTERS;
+        self.ranks[index] = rank.max(self.ranks[index]);
+        self.nonzero[index / 64] |= 1 << (index % 64);
+        self.nonzero_words[index / 64 / 64] |= 1 << (index / 64 % 64);
     }
 
     fn absorb(&mut self, sketch: &[u8]) {
@@ -113,18 +121,28 @@ impl Sketches {
     }
 
     fn end_group(&mut self) {
-        if self.dense || self.nonzero.len() * SPARSE_ENTRY_BYTES >= REGISTERS {
+        let words = std::mem::take(&mut self.nonzero_words).into_iter().enumerate().flat_map(set_bits);
+        let count: u32 = words.clone().map(|word| self.nonzero[word].count_ones()).sum();
+        if self.dense || count as usize * SPARSE_ENTRY_BYTES >= REGISTERS {
             self.bytes.extend_from_slice(&self.ranks);
             self.ranks.fill(0);
+            self.nonzero.fill(0);
         } else {
-            self.nonzero.sort_unstable();
-            for &index in &self.nonzero {
-                let [low, high] = index.to_le_bytes();
-                self.bytes.extend([low, high, std::mem::take(&mut self.ranks[usize::from(index)])]);
-            }
+            words.flat_map(|word| set_bits((word, std::mem::take(&mut self.nonzero[word])))).for_each(|index| {
+                let [low, high] = (index as u16).to_le_bytes();
+                self.bytes.extend([low, high, std::mem::take(&mut self.ranks[index])]);
+            });
         }
-        self.nonzero.clear();
         self.dense = false;
         self.ends.push(self.bytes.len());
     }
+}
+
+/// The positions of the set `bits` of one `word` of a bitmap.
+fn set_bits((word, mut bits): (usize, u64)) -> impl Iterator<Item = usize> + Clone {
+    std::iter::from_fn(move || {
+        let position = (bits != 0).then(|| 64 * word + bits.trailing_zeros() as usize);
+        bits &= bits.wrapping_sub(1);
+        position
+    })
 }

@@ -25,6 +25,8 @@ use crate::error::Result;
 const NARROW_DIGITS: u8 = 19;
 const NARROW_SUM: DataType = DataType::Decimal128(38, 0);
 
+type Encoded<T> = (ScalarBuffer<T>, Option<ScalarBuffer<u16>>);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(in crate::aggregate) struct Sum {
     pub argument: usize,
@@ -115,24 +117,23 @@ impl Sum {
     pub fn accumulate(&self, rows: &GroupedRows) -> Result<ArrayRef> {
         let routes = rows.routes(&self.selection);
         let floats = |argument| rows.whole(argument, &DataType::Float64).map(|floats| values_of(&floats));
-        let own_floats = || -> Result<_> {
-            Ok(match DictionaryEncoded::of(rows.batches(self.argument)) {
-                Some(DictionaryEncoded { entries, codes }) => {
-                    (values_of(&cast(&entries, &DataType::Float64)?), Some(codes))
-                }
-                None => (floats(self.argument)?, None),
-            })
-        };
+        let own_floats = || self.encoded::<Float64Type>(&DataType::Float64, rows);
         match &self.addend {
             Addend::Narrow(data_type @ DataType::Int64) => self.add_narrow::<Int64Type>(data_type, &routes, rows),
             Addend::Narrow(data_type) => self.add_narrow::<Decimal128Type>(data_type, &routes, rows),
-            Addend::Wide(data_type) => {
-                let decimals = rows.whole(self.argument, data_type)?;
-                match decimals.as_primitive_opt::<Decimal128Type>() {
-                    Some(decimals) => terms::add_i128(decimals.values(), &routes),
-                    None => terms::add_i256(decimals.as_primitive::<Decimal256Type>().values(), &routes),
+            Addend::Wide(data_type @ DataType::Decimal128(..)) => {
+                let (values, codes) = self.encoded::<Decimal128Type>(data_type, rows)?;
+                // A product or a `CASE` has a wide type, but seldom a wide value.
+                match (numbers::all_fit_in_words(&values), codes) {
+                    (true, codes) => terms::of_integers(&add_integers(&values, codes.as_deref(), &routes)),
+                    (false, Some(codes)) => terms::add_i128(&simd::gathered(&values, &codes), &routes),
+                    (false, None) => terms::add_i128(&values, &routes),
                 }
             }
+            Addend::Wide(data_type) => terms::add_i256(
+                rows.whole(self.argument, data_type)?.as_primitive::<Decimal256Type>().values(),
+                &routes,
+            ),
             Addend::Float => {
                 let (x, codes) = own_floats()?;
                 terms::add_floats(&x, codes.as_deref(), &routes)
@@ -149,11 +150,17 @@ impl Sum {
     where
         T: ArrowPrimitiveType<Native: Into<i128>>,
     {
+        let (values, codes) = self.encoded::<T>(data_type, rows)?;
+        Ok(narrow_column(add_integers(&values, codes.as_deref(), routes)))
+    }
+
+    /// The argument as some type: a dictionary with its codes if it has one, and otherwise a value for each row.
+    fn encoded<T: ArrowPrimitiveType>(&self, data_type: &DataType, rows: &GroupedRows) -> Result<Encoded<T::Native>> {
         let (values, codes) = match DictionaryEncoded::of(rows.batches(self.argument)) {
             Some(DictionaryEncoded { entries, codes }) => (cast(&entries, data_type)?, Some(codes)),
             None => (rows.whole(self.argument, data_type)?, None),
         };
-        Ok(narrow_column(add_integers(values.as_primitive::<T>().values(), codes.as_deref(), routes)))
+        Ok((values.as_primitive::<T>().values().clone(), codes))
     }
 
     pub(super) fn merge(&self, columns: &[&ArrayRef], alignment: &Alignment) -> Result<ArrayRef> {

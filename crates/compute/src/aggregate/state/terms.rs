@@ -72,6 +72,16 @@ pub(super) fn add_products(x: &[f64], y: &[f64], codes: Option<&[u16]>, routes: 
     add_dictionary_encoded(terms, codes, places, &specials, routes)
 }
 
+/// The column of sums that have been added already.
+pub(super) fn of_integers(sums: &[i128]) -> Result<ArrayRef> {
+    let (mut bytes, mut ends) = (Vec::new(), Vec::with_capacity(sums.len()));
+    for &sum in sums {
+        exact::encode(UNIT_PLACE, &[sum], special::NONE, &mut bytes);
+        ends.push(bytes.len());
+    }
+    binary_of(&ends, bytes)
+}
+
 pub(super) fn add_i128(values: &[i128], routes: &Routes) -> Result<ArrayRef> {
     let terms = values.iter().map(|&value| (UNIT_PLACE, halves(value)));
     add(terms, UNIT_PLACE..=UNIT_PLACE, &vec![special::NONE; routes.groups()], &routes.list())

@@ -90,7 +90,7 @@ fn a_chunk_of_few_rows_does_not_read_all_of_a_large_dictionary() {
     let column = Column::new(&Encoding::of(&DataType::Utf8).unwrap(), &[array(batch)]).unwrap();
     assert_eq!(column.bounds(), (0, 1));
     let expected = arrow::array::BinaryArray::from_iter([Some("70"), None, Some("7"), Some("70")]);
-    assert_eq!(&column.all().unwrap(), &array(expected));
+    assert_eq!(&column.take(&Vec::from_iter(0..expected.len() as u32)).unwrap(), &array(expected));
 }
 
 #[test]
