@@ -225,6 +225,12 @@ impl<'a> CutSample<'a> {
         Ok((keys, values))
     }
 
+    /// A lower bound on the count so far of any group whose estimated count is at least `estimate`, if this is a sample
+    /// of rows. It allows for the estimate's rounding.
+    pub fn least_count_behind(&self, estimate: f64) -> Option<f64> {
+        self.has_whole_level().then(|| (0.999 * estimate - 1.0) / self.scan.scale().max(1.0))
+    }
+
     /// Every group's measures, given the group's frame.
     pub(super) fn totals(&self, aggregation: &Aggregation, page: &Page, frames: &[&SamplingFrame]) -> MeasureTotals {
         let observations = aggregation.observations(page);
@@ -277,7 +283,7 @@ impl<'a> CutSample<'a> {
             Some(keys) => keys.independent_rows(observations.of(row), levels, self.scan.scale()),
             None => independent_rows(observations.of(row), levels),
         };
-        Some((0..page.rows()).map(|row| of_group(row).round() as u64).sum())
+        Some((0..page.rows()).map(|row| (of_group(row) + 0.5) as u64).sum())
     }
 
     /// What the census says of each group of `page`. It is empty unless the cut holds all of a census.

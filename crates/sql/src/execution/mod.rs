@@ -12,6 +12,7 @@
 pub(crate) mod answers;
 pub(crate) mod caveats;
 mod census;
+mod count_ranking;
 mod early_answer;
 mod estimator_setup;
 pub(crate) mod finisher;

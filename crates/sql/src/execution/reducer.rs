@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{sort_to_indices, take};
 use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
@@ -13,6 +13,7 @@ use firstlight_compute::runs::used_bytes;
 use firstlight_compute::{Page, Pages, budget};
 use firstlight_estimator::CutSample;
 
+use super::count_ranking::CountRanking;
 use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::top_k::{ROWS_IN_AN_ESTIMATE, TopK, TopKBuffer};
 use super::undecided::{Judge, LargestGroups};
@@ -38,6 +39,7 @@ pub(crate) struct Reducer {
     pub top_k: TopK,
     /// Present if estimates decide which groups are shown.
     pub membership: Option<Membership>,
+    count_ranking: Option<CountRanking>,
     reducers: u32,
     /// The most that one partial result may hold. The coordinator holds all of them at once, so each gets twice its
     /// even part of [`MAX_BYTES`], which allows for skew.
@@ -46,11 +48,13 @@ pub(crate) struct Reducer {
 
 impl Reducer {
     pub(crate) fn new(split: &PlanSplit, reducers: u32) -> Result<Reducer> {
+        let membership = Membership::of(split);
         Ok(Reducer {
             pipeline: Pipeline::new(&split.on_reducers)?,
             regrouping: split.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
             top_k: TopK::new(split)?,
-            membership: Membership::of(split),
+            count_ranking: membership.as_ref().and_then(|membership| CountRanking::of(split, membership)),
+            membership,
             reducers,
             max_bytes: (MAX_BYTES / reducers as usize * 2).clamp(MAX_BYTES / 32, MAX_BYTES),
         })
@@ -100,13 +104,16 @@ impl Reducer {
             let page = page?;
             groups += page.rows();
             sampled_rows += sample.sampled_rows(aggregation, &page).unwrap_or(0);
-            let (keys, values) = sample.evaluate(aggregation, &page)?;
-            let passed =
-                self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, &mut best)?;
+            let candidates = self.count_ranking.as_ref().map(|it| it.candidates((aggregation, sample), &page, &best));
+            let candidates = candidates.transpose()?.flatten().unwrap_or_else(|| page.clone());
+            best.offered += page.rows() - candidates.rows();
+            let (keys, values) = sample.evaluate(aggregation, &candidates)?;
+            let estimates = RowBatch::new([keys, values].concat(), candidates.rows());
+            let passed = self.offer_with_state(estimates, &candidates, &mut best)?;
             self.check_size(best.held_bytes)?;
             self.check_skipped(&best)?;
             if let Some((membership, largest)) = &mut largest {
-                largest.offer(&page, |row| !passed[row] || membership.ranking.is_some())?;
+                largest.offer(&page, |row| membership.ranking.is_some() || !passed[row])?;
             }
             if receipt {
                 self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| best_plain.offer(rows, Ok))?;
@@ -197,7 +204,10 @@ impl Reducer {
         groups.carried.push(Arc::new(UInt32Array::from_iter_values(0..page.rows() as u32)));
         let attach_state = |rows: RowBatch| {
             let places = rows.carried[0].as_primitive::<UInt32Type>();
-            let state = page.batch().columns().iter().map(|column| take(column, places, None));
+            // The state may be long lists, so it is not copied needlessly.
+            let is_whole = places.values().iter().copied().eq(0..page.rows() as u32);
+            let of_rows = |column: &ArrayRef| if is_whole { Ok(column.clone()) } else { take(column, places, None) };
+            let state = page.batch().columns().iter().map(of_rows);
             Ok(RowBatch { carried: state.collect::<Result<_, ArrowError>>()?, ..rows })
         };
         let mut passed = vec![false; page.rows()];
@@ -226,9 +236,11 @@ struct Survivors {
 impl Survivors {
     fn of(best: TopKBuffer<'_>, aggregation: &Aggregation) -> Result<Option<Survivors>> {
         let offered = best.offered;
-        let Some(rows) = best.into_rows()? else { return Ok(None) };
+        let Some(mut rows) = best.into_rows()? else { return Ok(None) };
         // The rows carry their state. A page must be sorted by its first column, the hash.
-        let mut rows = rows.take(&sort_to_indices(&rows.carried[0], None, None)?)?;
+        if !rows.carried[0].as_primitive::<UInt32Type>().values().is_sorted() {
+            rows = rows.take(&sort_to_indices(&rows.carried[0], None, None)?)?;
+        }
         let state = RecordBatch::try_new(aggregation.schema().clone(), std::mem::take(&mut rows.carried))?;
         Ok(Some(Survivors { offered, rows, state: Page::new(state) }))
     }

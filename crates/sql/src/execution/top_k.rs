@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
+use arrow::datatypes::Int64Type;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::LogicalPlan;
 
@@ -135,6 +136,13 @@ impl TopKBuffer<'_> {
             self.held_bytes = self.held.iter().map(RowBatch::bytes).sum();
         }
         Ok(())
+    }
+
+    /// The first key of a row after which none is in the top k, if that is known and is an integer.
+    pub(crate) fn cut_off(&self) -> Result<Option<i64>> {
+        let Some(bound) = &self.bound else { return Ok(None) };
+        let keys = self.order.keys(bound)?;
+        Ok(keys.first().and_then(|key| key.values.as_primitive_opt::<Int64Type>()?.iter().next()?))
     }
 
     /// The top k rows, in no particular order.

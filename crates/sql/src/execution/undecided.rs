@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{and_kleene, concat_batches, filter_record_batch, or_kleene};
 use arrow::datatypes::{Float64Type, UInt32Type};
 use datafusion::logical_expr::{Expr, Operator};
@@ -126,12 +127,12 @@ impl<'a> LargestGroups<'a> {
 
     /// Each group's rows so far. An aggregation with no measures does not count them.
     fn sizes(&self, page: &Page) -> Vec<f64> {
-        self.aggregation.totals(page).into_iter().next().unwrap_or_else(|| vec![1.0; page.rows()])
+        self.aggregation.totals_of(0, page).unwrap_or_else(|| vec![1.0; page.rows()])
     }
 }
 
-fn filtered(page: &Page, keeps: impl Fn(usize) -> bool) -> Result<Page> {
-    let mask = BooleanArray::from(Vec::from_iter((0..page.rows()).map(keeps)));
+pub(super) fn filtered(page: &Page, keeps: impl Fn(usize) -> bool) -> Result<Page> {
+    let mask = BooleanArray::from(BooleanBuffer::collect_bool(page.rows(), keeps));
     Ok(Page::new(filter_record_batch(page.batch(), &mask)?))
 }
 

@@ -50,9 +50,13 @@ impl Order {
             return Ok(rows);
         }
         let compare = if options.descending { lt } else { gt };
-        let is_after = compare(&comparable(key.evaluate(&rows)?), &Scalar::new(bound))?;
-        // Where either is NULL, the row stays.
-        let is_after = is_after.nulls().map_or_else(|| is_after.values().clone(), |it| is_after.values() & it.inner());
+        let drops_nulls = !options.nulls_first && bound.null_count() == 0;
+        let (is_after, nulls) = compare(&comparable(key.evaluate(&rows)?), &Scalar::new(bound))?.into_parts();
+        let is_after = match nulls {
+            Some(nulls) if drops_nulls => &is_after | &!nulls.inner(),
+            Some(nulls) => &is_after & nulls.inner(),
+            None => is_after,
+        };
         Ok(rows.filter(&(!&is_after).into())?)
     }
 

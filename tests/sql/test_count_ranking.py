@@ -1,0 +1,23 @@
+"""An estimate of a top k by a count skips the small groups, but none that belongs in it."""
+
+import duckdb
+
+from support.cluster import running_cluster
+from support.events import answers
+from support.pause_points import between_cuts
+from support.tables import Table
+
+# Keys 0 to 4 have 12,000 rows each, keys 5 to 44 half as many, and 300,000 others have one.
+ROWS = "SELECT if(i % 2 = 0, i // 2 % 50 % 45, 100 + i) AS key FROM range(600000) AS numbers(i)"
+
+
+def test_the_leaders_are_shown_wherever_they_lie_among_many_small_groups(firstlight, tmp_path):
+    table = Table(tmp_path / "t.parquet")
+    duckdb.sql(f"COPY ({ROWS}) TO '{table.path}' (ROW_GROUP_SIZE 20000)")
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2) as cluster:
+        cluster.add_sampled_table("t", table, "1/4")
+        sql = f"SELECT key, count(*) AS n FROM t GROUP BY key ORDER BY n DESC LIMIT 5 {between_cuts(6)}"
+        shown = [it for it in answers(cluster.api.run(sql, reducers=1, every="20ms")) if it["coverage"] > 0.2]
+        assert len(shown) > 1
+        for answer in shown:
+            assert {row["key"] for row in answer["rows"]} == set(range(5)), answer["coverage"]
