@@ -30,6 +30,7 @@ CONDITIONS = [
     "channel = '12' AND channel::INT > bay",
     "channel < 'a' AND channel::INT > 5",
     "coalesce(channel, 'none') = 'none'",
+    "km > 12 AND km <= 150",
     "bay IS NULL AND kg * 10 < km",
 ]
 
@@ -37,6 +38,8 @@ AGGREGATES = """
     CASE WHEN kg < 1 THEN 'light' WHEN price > 0 THEN 'dear' END AS kind, count(*) AS n, sum(price) AS paid,
     sum(km) AS far, max(seen) AS latest, avg(CASE WHEN bay > 2 THEN 1.0 ELSE 0.0 END) AS high_rate,
     count(CASE WHEN channel = 'web' THEN 1 END) AS by_web,
+    min(channel || bay) AS slot, sum(coalesce(bay, length(channel))) AS filled,
+    sum(CASE WHEN bay > 2 THEN price WHEN km < 99 THEN -price ELSE 0 END) AS net, min(coalesce(kg, km)) AS least,
     bool_and(CASE WHEN id > 4 THEN true ELSE false END) AS later"""
 
 

@@ -16,7 +16,7 @@ use firstlight_storage::tables::{count_marks, dictionary_of};
 
 use super::batch::may_be_dictionary;
 use super::time_grain::TimeGrain;
-use super::{Expression, RowBatch, is_comparison};
+use super::{Expression, RowBatch, combinations, is_comparison};
 
 /// Beyond this, testing every row for every condition costs more than it saves.
 const BRANCHES_MAX: usize = 8;
@@ -30,7 +30,12 @@ pub(super) enum AggregateInput {
         /// The result of each branch, and then of `ELSE`.
         results: ArrayRef,
     },
-    Other(Expression, Option<TimeGrain>),
+    Other {
+        expression: Expression,
+        /// The columns that it reads.
+        inputs: Vec<usize>,
+        grain: Option<TimeGrain>,
+    },
 }
 
 impl AggregateInput {
@@ -47,7 +52,13 @@ impl AggregateInput {
                 let conditions = conditions.into_iter().map(|condition| Expression::compile(condition, schema));
                 Ok(AggregateInput::Choice { conditions: conditions.collect::<Result<_>>()?, results })
             }
-            _ => Ok(AggregateInput::Other(Expression::compile(expr, schema)?, TimeGrain::of(expr, schema))),
+            _ => {
+                let (expression, mut is_read) =
+                    (Expression::compile(expr, schema)?, vec![false; schema.fields().len()]);
+                expression.mark_inputs(&mut is_read);
+                let inputs = (0..is_read.len()).filter(|&column| is_read[column]).collect();
+                Ok(AggregateInput::Other { expression, inputs, grain: TimeGrain::of(expr, schema) })
+            }
         }
     }
 
@@ -55,7 +66,7 @@ impl AggregateInput {
         match self {
             AggregateInput::Masked(parts) => parts.iter().for_each(|it| it.mark_inputs(live)),
             AggregateInput::Choice { conditions, .. } => conditions.iter().for_each(|it| it.mark_inputs(live)),
-            AggregateInput::Other(expression, _) => expression.mark_inputs(live),
+            AggregateInput::Other { expression, .. } => expression.mark_inputs(live),
         }
     }
 
@@ -65,9 +76,10 @@ impl AggregateInput {
                 return Ok(nullif(&column.evaluate(rows)?, &(!&condition.passes(rows)?).into())?);
             }
             AggregateInput::Choice { conditions, results } => (conditions, results),
-            AggregateInput::Other(expression, grain) => {
-                return expression
-                    .evaluate(grain.as_ref().and_then(|grain| grain.round(rows)).as_ref().unwrap_or(rows));
+            AggregateInput::Other { expression, inputs, grain } => {
+                let rounded = grain.as_ref().and_then(|grain| grain.round(rows));
+                let rows = rounded.as_ref().unwrap_or(rows);
+                return combinations::evaluate(expression, inputs, rows).map_or_else(|| expression.evaluate(rows), Ok);
             }
         };
         // A row's code is the number of conditions that it fails before it meets one.

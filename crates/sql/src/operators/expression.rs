@@ -22,12 +22,13 @@ use datafusion::logical_expr::{ColumnarValue, Expr, Operator as Op};
 use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use firstlight_storage::simd;
 use firstlight_storage::tables::gather_bits;
 
 use super::batch::{RowBatch, decode, may_be_dictionary};
-use super::column_comparison;
 use super::metered::meter;
 use super::sizes::{reserve, scalar_bytes, spend, take};
+use super::vectorised::vectorise;
 use crate::semantics::{CONFIG, unguarded};
 
 type Physical = Arc<dyn PhysicalExpr>;
@@ -38,13 +39,14 @@ pub(crate) struct Expression(Physical);
 
 impl Expression {
     pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Expression> {
-        // Bottom-up, make arithmetic checked and costly nodes metered. Then, top-down, wrap the largest subtrees that
-        // read a single column.
-        let checked = Expression::physical(expr, schema)?.transform_up(|node| {
+        // Top-down, make arithmetic checked and choose our own kernels. Bottom-up, meter the costly nodes. Then, top-down,
+        // wrap the largest subtrees that read a single column.
+        let checked = Expression::physical(expr, schema)?.transform_down(|node| {
             let checked = node.downcast_ref::<BinaryExpr>().map(|binary| binary.clone().with_fail_on_overflow(true));
-            meter(checked.map_or(node, |binary| Arc::new(binary))).map(Transformed::yes)
+            Ok(Transformed::yes(vectorise(checked.map_or(node, |binary| Arc::new(binary)), schema.as_arrow())))
         })?;
-        Ok(Expression(checked.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data))
+        let metered = checked.data.transform_up(|node| meter(node).map(Transformed::yes))?;
+        Ok(Expression(metered.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data))
     }
 
     /// Compiles the expression just as DataFusion would, without our adaptations.
@@ -72,33 +74,12 @@ impl Expression {
 
     /// Evaluates a predicate for each row.
     pub(crate) fn test(&self, rows: &RowBatch) -> Result<BooleanArray> {
-        if let Some(outcomes) = self.compare_columns(rows)? {
-            return Ok(outcomes);
-        }
         let value = self.evaluate(rows)?;
         let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), expand_dictionary)?;
         match value.data_type() {
             DataType::Null => Ok(BooleanArray::new_null(rows.count)),
             _ => as_boolean_array(&value).cloned(),
         }
-    }
-
-    /// The fast path for a comparison between two columns, such as `delivered > due`.
-    fn compare_columns(&self, rows: &RowBatch) -> Result<Option<BooleanArray>> {
-        let Some(binary) = self.0.downcast_ref::<BinaryExpr>() else { return Ok(None) };
-        let [Some(left), Some(right)] = [binary.left(), binary.right()].map(|it| it.downcast_ref::<OfOneColumn>())
-        else {
-            return Ok(None);
-        };
-        let is_supported = |left, right| column_comparison::is_supported(left, *binary.op(), right);
-        if !is_supported(left.field.data_type(), right.field.data_type()) {
-            return Ok(None);
-        }
-        reserve(0)?;
-        let batch = rows.batch()?;
-        let (left, right) = (decode(&left.encoded(&batch)?)?, decode(&right.encoded(&batch)?)?);
-        Ok(is_supported(left.data_type(), right.data_type())
-            .then(|| column_comparison::compare(&left, *binary.op(), &right)))
     }
 
     /// Marks the rows for which a predicate is true, rather than false or NULL.
@@ -190,7 +171,7 @@ impl OfOneColumn {
                     dictionary.with_values(results.slice(0, entries.len()))
                 } else {
                     let (mut codes, null) = (codes.values().to_vec(), K::Native::from_usize(entries.len())?);
-                    (!nulls.inner()).set_indices().for_each(|row| codes[row] = null);
+                    simd::fill_where(&mut codes, nulls.inner(), false, null);
                     DictionaryArray::try_new(PrimitiveArray::new(codes.into(), None), results).ok()?
                 }
             }

@@ -149,6 +149,22 @@ pub(super) fn meter(node: Physical) -> Result<Physical> {
     })
 }
 
+/// A copy of `node` whose children have these `values` in so many rows, and the batch to evaluate it on.
+pub(super) fn over_values(node: &Physical, values: &[ColumnarValue], count: usize) -> Result<(Physical, RecordBatch)> {
+    let mut columns = Vec::new();
+    let leaf = |value: &ColumnarValue| -> Physical {
+        match value {
+            ColumnarValue::Scalar(scalar) => Arc::new(Literal::new(scalar.clone())),
+            ColumnarValue::Array(array) => {
+                columns.push(array.clone());
+                Arc::new(Column::new("", columns.len() - 1))
+            }
+        }
+    };
+    let kernel = node.clone().with_new_children(values.iter().map(leaf).collect())?;
+    Ok((kernel, RowBatch::new(columns, count).batch()?))
+}
+
 /// Replaces a costly node, with the same children and the same value.
 #[derive(Debug, Eq)]
 struct Metered {
@@ -268,18 +284,7 @@ impl Metered {
     }
 
     fn evaluate_in_steps(&self, arguments: &Arguments, count: usize) -> Result<ColumnarValue> {
-        let mut columns = Vec::new();
-        let leaf = |value: &ColumnarValue| -> Physical {
-            match value {
-                ColumnarValue::Scalar(scalar) => Arc::new(Literal::new(scalar.clone())),
-                ColumnarValue::Array(array) => {
-                    columns.push(array.clone());
-                    Arc::new(Column::new("", columns.len() - 1))
-                }
-            }
-        };
-        let kernel = self.node.clone().with_new_children(arguments.values.iter().map(leaf).collect())?;
-        let input = RowBatch::new(columns, count).batch()?;
+        let (kernel, input) = over_values(&self.node, &arguments.values, count)?;
         // All the arguments are constants, so the kernel runs once.
         if input.num_columns() == 0 {
             arguments.admit(0..1)?;

@@ -14,7 +14,7 @@ mod build_side;
 mod byte_order;
 pub(crate) mod cardinality;
 mod choice;
-mod column_comparison;
+mod combinations;
 mod delegate;
 mod embedded;
 mod exact_window;
@@ -43,6 +43,7 @@ mod sliding;
 pub(crate) mod sorter;
 mod sorting;
 mod time_grain;
+mod vectorised;
 mod window;
 pub(crate) mod work;
 

@@ -16,6 +16,7 @@ use firstlight_storage::tables::{PackedColumn, ScanColumn};
 
 use crate::error::Result;
 use crate::operators::{Expression, RowBatch};
+use crate::semantics::unguarded;
 
 #[derive(Clone)]
 pub(super) struct Condition {
@@ -24,13 +25,16 @@ pub(super) struct Condition {
     pub inputs: Arc<[bool]>,
     /// The stored integers that pass, if the condition compares a column of those with a constant.
     range: Option<RangeInclusive<i64>>,
+    /// The same for doubles: a limit, and whether those below it pass, or all the others.
+    limit: Option<(f64, bool)>,
 }
 
 impl Condition {
     pub(super) fn compile(condition: &Expr, schema: &DFSchema) -> Result<Condition> {
         let (expression, mut inputs) = (Expression::compile(condition, schema)?, vec![false; schema.fields().len()]);
         expression.mark_inputs(&mut inputs);
-        Ok(Condition { expression, inputs: inputs.into(), range: integer_range(condition, schema) })
+        let (range, limit) = (integer_range(condition, schema), double_limit(condition));
+        Ok(Condition { expression, inputs: inputs.into(), range, limit })
     }
 
     /// Marks the rows that pass, if the condition reads just one of `columns`, and that can be tested as it is packed. A
@@ -38,7 +42,9 @@ impl Condition {
     pub(super) fn test_packed(&self, columns: &[ScanColumn], rows: usize) -> Option<BooleanBuffer> {
         let mut read = columns.iter().zip(&*self.inputs).filter(|(_, is_read)| **is_read);
         let (Some((ScanColumn::Packed(column), _)), None) = (read.next(), read.next()) else { return None };
-        self.range.clone().and_then(|range| column.rows_within(range)).or_else(|| self.test_entries(column, rows))
+        (self.range.clone().and_then(|range| column.rows_within(range)))
+            .or_else(|| self.limit.and_then(|(limit, is_below)| column.rows_beside(limit, is_below)))
+            .or_else(|| self.test_entries(column, rows))
     }
 
     /// Tests each entry of the dictionary, and NULL. It declines if any fails, since no wanted row may have that one.
@@ -68,6 +74,18 @@ pub(super) fn on_dates(condition: &Expr, schema: &DFSchema) -> Expr {
         );
     }
     condition.clone()
+}
+
+fn double_limit(condition: &Expr) -> Option<(f64, bool)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
+    let &ScalarValue::Float64(constant) = right.as_literal()? else { return None };
+    let constant = constant.filter(|constant| constant.is_finite())?;
+    unguarded(Expr::clone(left)).ok()?.try_as_col()?;
+    match op {
+        Op::Lt | Op::GtEq => Some((constant, *op == Op::Lt)),
+        Op::LtEq | Op::Gt => Some((constant.next_up(), *op == Op::LtEq)),
+        _ => None,
+    }
 }
 
 fn integer_range(condition: &Expr, schema: &DFSchema) -> Option<RangeInclusive<i64>> {

@@ -206,7 +206,7 @@ impl Candidates {
         }
         for (place, column) in self.columns.iter().enumerate().filter(|&(place, _)| live[place]) {
             if let ScanColumn::Packed(column) = column {
-                rows.columns[place] = column.unpack(selection.as_ref())?;
+                rows.columns[place] = column.unpack_encoded(selection.as_ref())?;
             }
         }
         Ok(rows)

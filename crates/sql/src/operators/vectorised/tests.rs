@@ -1,0 +1,59 @@
+use arrow::array::Int64Array;
+use arrow::compute::cast;
+use arrow::datatypes::Field;
+use datafusion::common::DFSchema;
+use datafusion::functions::math::expr_fn::{ceil, floor};
+use datafusion::logical_expr::{Expr, binary_expr, col, lit, when};
+
+use super::*;
+use crate::operators::{Expression, RowBatch};
+
+/// The columns `a` and `b`, with every pair of some awkward values, at an offset within their buffers.
+fn pairs(data_type: &DataType) -> (DFSchema, RowBatch) {
+    let values = [None, Some(i64::MIN), Some(i32::MIN.into()), Some(-1), Some(0), Some(7), Some(i64::MAX)];
+    let column = |step: usize| Int64Array::from_iter((0..200).map(|row| values[row / step % values.len()]));
+    let columns = [1, values.len()].map(|step| cast(&column(step), data_type).unwrap().slice(3, 190));
+    let schema = Schema::new(["a", "b"].map(|name| Field::new(name, data_type.clone(), true)).to_vec());
+    (schema.try_into().unwrap(), RowBatch::new(columns.to_vec(), 190))
+}
+
+/// Returns whether the expression has a value.
+fn assert_as_in_datafusion(expr: &Expr, (schema, rows): &(DFSchema, RowBatch)) -> bool {
+    let theirs = Expression::physical(expr, schema).unwrap().evaluate(&rows.batch().unwrap());
+    let ours = Expression::compile(expr, schema).unwrap().evaluate(rows).ok();
+    assert_eq!(ours, theirs.and_then(|value| value.into_array(rows.count)).ok(), "{expr}");
+    ours.is_some()
+}
+
+#[test]
+fn comparisons_and_cases_give_what_datafusion_does() {
+    for data_type in [DataType::Int32, DataType::Int64, DataType::Decimal128(24, 2), DataType::Float64] {
+        let (input, a, b) = (pairs(&data_type), || col("a"), || col("b"));
+        let constant = |value: Option<i64>| lit(ScalarValue::Int64(value).cast_to(&data_type).unwrap());
+        let operands = [a(), b(), constant(Some(-1)), constant(None)];
+        for (left, right) in operands.iter().flat_map(|left| operands.iter().map(move |right| (left, right))) {
+            for op in [Op::Eq, Op::NotEq, Op::Lt, Op::LtEq, Op::Gt, Op::GtEq] {
+                assert!(assert_as_in_datafusion(&binary_expr(left.clone(), op, right.clone()), &input));
+            }
+            let first = || when(a().lt(b()), left.clone());
+            let second = || first().when(b().is_not_null(), right.clone());
+            for case in [first().otherwise(right.clone()), second().end(), second().otherwise(a())] {
+                assert!(assert_as_in_datafusion(&case.unwrap(), &input));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_branch_fails_only_on_the_rows_that_take_it() {
+    let (input, quotient) = (pairs(&DataType::Int64), || lit(100_i64) / col("b"));
+    assert!(assert_as_in_datafusion(&when(col("b").gt(lit(0_i64)), quotient()).end().unwrap(), &input));
+    assert!(!assert_as_in_datafusion(&when(col("a").gt(lit(0_i64)), quotient()).end().unwrap(), &input));
+}
+
+#[test]
+fn doubles_are_rounded_as_in_datafusion() {
+    for round in [floor, ceil] {
+        assert!(assert_as_in_datafusion(&round(col("a") / col("b")), &pairs(&DataType::Float64)));
+    }
+}
