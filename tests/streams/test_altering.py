@@ -146,3 +146,18 @@ def test_at_a_terminal_a_drop_asks_before_it_deletes_records(tmp_path):
                 terminal.press(reply)
                 assert (terminal.finish() != 0) == bool(streams_left)
             assert len(json.loads(cluster.api.text("GET", "/v1/streams"))) == streams_left
+
+
+def test_retention_goes_on_while_a_continuous_querys_coordinators_keep_changing(tmp_path):
+    with stream(tmp_path, "10s", SMALL, partitions=1, idle="1s", retention="1s") as cluster:
+        job = cluster.api.submit(f"SELECT id FROM {SECONDS}", since="start")
+        send(cluster, record(time.time(), 1))
+        assert eventually(lambda: [it["rows"] for it in windows(cluster, job)] == [[{"id": 1}]])
+        wait_for_records(cluster, "s", 1)
+
+        def expires_under_a_new_coordinator() -> bool:
+            restart_every_node(cluster)
+            return eventually(lambda: rows(cluster, "SELECT id FROM s") == [], 15)
+
+        assert eventually(expires_under_a_new_coordinator, 30)
+        assert state(cluster, job) == ("running", None)

@@ -40,6 +40,13 @@ impl Pins {
         self.held.entry(holder).or_insert(floors).clone()
     }
 
+    /// Moves `holder`'s pin up to `seqs`. A deposed coordinator neither moves it back, nor pins again for a job that has ended.
+    pub fn advance(&mut self, holder: JobId, seqs: &[u64]) {
+        for (held, &seq) in self.held.get_mut(&holder).into_iter().flatten().zip(seqs) {
+            *held = seq.max(*held);
+        }
+    }
+
     /// Lets the retention have a partition's decisions before `wanted`, as far as no job needs them. Returns the first that is left.
     pub fn release(&mut self, at: usize, wanted: u64) -> u64 {
         self.retained[at] = self.retained[at].max(self.first_held(at, wanted));

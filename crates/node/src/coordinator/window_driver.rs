@@ -84,7 +84,8 @@ pub(super) struct WindowDriver {
     following_heads: OnceLock<AbortOnDropHandle<()>>,
     late_records: LateRecords,
     carried_state: CarriedState,
-    pinned_at: Mutex<Instant>,
+    /// When the pin next advances. A new coordinator does not wait, since it may not last for a whole period.
+    pin_due_at: Mutex<Instant>,
     /// Set once this coordinator's epoch start is stored.
     epoch_start_saved: OnceCell<()>,
     /// The first window number that this coordinator has not reserved.
@@ -125,7 +126,7 @@ impl WindowDriver {
             following_heads: OnceLock::new(),
             late_records: LateRecords::new(&runner.records, job),
             carried_state: CarriedState::new(&runner.records, job),
-            pinned_at: Instant::now().into(),
+            pin_due_at: Instant::now().into(),
             epoch_start_saved: OnceCell::new(),
             reserved_until: Mutex::new(0),
         }))
@@ -370,12 +371,12 @@ impl WindowDriver {
     /// the chunks behind its base.
     async fn move_pin(&self, commit: &Commit) {
         let (Some(closing), Some((stream, _))) = (&commit.window_close, self.followed.get()) else { return };
-        if self.pinned_at.lock().elapsed() < PIN_PERIOD {
+        if Instant::now() < *self.pin_due_at.lock() {
             return;
         }
-        *self.pinned_at.lock() = Instant::now();
+        *self.pin_due_at.lock() = Instant::now() + PIN_PERIOD;
         let seqs: Vec<u64> = closing.base.cut.prefixes().iter().map(|&seq| u64::from(seq).saturating_sub(1)).collect();
-        if let Err(failure) = stream.pin(self.job.id, &seqs).await {
+        if let Err(failure) = stream.advance_pin(self.job.id, &seqs).await {
             tracing::warn!(job = %self.job.id, %failure, "cannot move the job's pin; will try again");
         }
     }

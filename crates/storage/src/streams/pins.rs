@@ -41,17 +41,13 @@ impl Stream {
         Ok(Start { complete_from: passed.map_or(time, |passed| time.max(passed + 1)), positions })
     }
 
-    /// Pins each partition's decisions from `seqs` on, replacing the holder's earlier pins.
-    pub async fn pin(&self, holder: JobId, seqs: &[u64]) -> Result<(), Failure> {
-        self.change_pins(|pins| {
-            if seqs.iter().zip(&pins.floors).any(|(seq, floor)| seq < floor) {
-                let why = format!("the stream {} has forgotten where the query stood: start it anew", self.name());
-                return Err(Failure::Permanent(why));
-            }
-            pins.held.insert(holder, seqs.to_vec());
+    /// Releases the holder's pins on each partition's decisions before `seqs`.
+    pub async fn advance_pin(&self, holder: JobId, seqs: &[u64]) -> Result<(), Failure> {
+        let advance = |pins: &mut Pins| {
+            pins.advance(holder, seqs);
             Ok(())
-        })
-        .await
+        };
+        self.change_pins(advance).await
     }
 
     /// Releases the holder's pins.

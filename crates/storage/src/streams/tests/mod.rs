@@ -210,14 +210,15 @@ fn old_decisions_are_forgotten_only_behind_every_pin() {
     fixture.runtime.block_on(async {
         let start = stream.pin_from(job, 40 * SECOND).await.unwrap();
         assert_eq!((start.positions[0].seq, start.complete_from), (40, 40 * SECOND));
-        stream.pin(job, &[40]).await.unwrap();
+        stream.advance_pin(job, &[40]).await.unwrap();
         stream.forget(0, 100, YEAR).await.unwrap();
         let elsewhere = open(&fixture.dir).await.get(stream.id()).await.unwrap();
         assert!(elsewhere.decisions(0, 0..1).await.is_err() && elsewhere.decisions(0, 40..41).await.is_ok());
 
         stream.unpin(job).await.unwrap();
         stream.forget(0, 100, YEAR).await.unwrap();
-        assert!(stream.pin(job, &[40]).await.is_err());
+        stream.advance_pin(job, &[99]).await.unwrap();
+        assert_eq!(stream.holders().await.unwrap(), []);
         assert_eq!(stream.pin_from(job, 0).await.unwrap().complete_from, 95 * SECOND + 1);
     });
 }

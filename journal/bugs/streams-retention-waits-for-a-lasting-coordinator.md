@@ -1,0 +1,14 @@
+# A stream's retention deletes nothing while a continuous query's coordinators keep changing
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** new
+- **Found by:** the eighteenth audit
+- **Tests:** `tests/streams/test_altering.py::test_retention_goes_on_while_a_continuous_querys_coordinators_keep_changing`
+
+**How it showed.** With a retention of 20 s, every record was still there [after 166 s of faults](../audit/runs.md#trials-on-the-release).
+
+**Cause.** Each new coordinator waited 60 s before it moved its job's pin, so a job that moved more often never did.
+
+**Fix.** A coordinator moves the pin at its first cut. That makes a write more likely to race with a cancel or a successor, so a pin now only
+rises, and is never made again once it is released.
