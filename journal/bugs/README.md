@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
 | Wrong answers | 199 | 0 |
-| Crashes and hangs | 51 | 0 |
+| Crashes and hangs | 52 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 118 | 21 |
-| **All** | 427 | 22 |
+| Other broken promises | 119 | 21 |
+| **All** | 429 | 22 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -316,6 +316,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A correlated subquery fails on an outer column whose type coercion has changed](sql-subquery-reads-a-widened-column.md) | fixed | new |
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
 | [Two nodes that accept one loss can make the cluster take its metadata store for restored](store-accepted-twice-condemns-metadata.md) | fixed | new |
+| [On a saturated disk, a node on the embedded stores piles up blocked threads](store-saturated-disk-takes-every-thread.md) | fixed | new |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
 | [An old copy of the `--store` folder that is mounted for a moment stops a stream for good](streams-old-copy-halts-a-stream.md) | fixed | new |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |
@@ -469,6 +470,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [No window closes if a broker's clock is slow and long transactions follow each other](streams-long-transactions-hold-watermark.md) | fixed | new |
 | [A healthy stream stops for good if its topic was compacted and no longer is](streams-once-compacted-topic-stops.md) | fixed | new |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
+| [A stream's retention deletes nothing while a continuous query's coordinators keep changing](streams-retention-waits-for-a-lasting-coordinator.md) | fixed | new |
 | [A batch that takes over 5 s to reach its Kafka broker gets 503 at every try](streams-slow-kafka-append.md) | **open** | new |
 | [A healthy stream stops if compaction left no record of its last chunk, and was then turned off](streams-wholly-compacted-chunk-stops.md) | **open** | new |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |

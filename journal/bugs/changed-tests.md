@@ -181,6 +181,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_builtins.py::test_a_rarer_value_is_duckdbs` was an expected failure, and is now three ordinary tests with more cases. Two demand DuckDB's values. For `date_diff(day, a, b)` beside a column of text, the third demands a refusal with advice, where it demanded DuckDB's value. Second reader, by reading: right, since a refusal replaces a wrong value, and the uses that have one meaning are still checked.
 - `tests/faults/test_slow_planning.py`, `tests/sql/test_row_order.py::test_the_first_rows_of_a_sorted_outer_join_need_little_memory` and two cases of `tests/sql/test_window_memory.py` lose their marks, with the same limits and workloads. A new expected failure keeps [what is left of the last](sql-window-over-groups-or-a-second-table-is-held-whole.md). Second reader, by reading: stricter. Only the marks went, and the queries, rows, memory and assertions are the same.
 - `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Second reader, by reading: reversed by decision, and as strict. It adds that nothing runs twice. Only the old build's name in the message is no longer checked, and no test now has a client resubmit after `build_changed`.
+- `crates/storage/src/streams/tests`: `Stream::pin` is now `advance_pin`, which [makes no pin](streams-retention-waits-for-a-lasting-coordinator.md). The test of expiry first pins with `pin_from`. That of forgetting demanded an error for a released job's pin below the floor, and now demands that such a job gets no pin even above it. Awaiting a second reader.
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Second reader, by reading: as strict.
 - `tests/api/test_views.py::test_a_user_who_keeps_replacing_a_table_holds_a_bounded_part_of_the_store` loses its mark, allows no refusal, and reads the last table. `tests/faults/test_upgrades.py` shares its checks between formats 4 and 5, and leaves out a source's `as_of`, which format 4 lacked. Second reader, by reading: stricter, and as strict.
 - `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Second reader, by reading: as strict. The set of values so far must still match exactly, and the slope now needs an interval.

@@ -45,9 +45,7 @@ These were found by reading, or seen once. None has a test yet.
 - After etcd is lost, a first token that had been revoked is valid again; and a later `cluster up -- X` forgets earlier options of the nodes (both by reading).
 - A mapper whose node could not open files was tried three times on that node, and failed its job ([the fourteenth audit](../audit/runs.md)).
 - A node of 128 MiB, built with little optimisation, once peaked at 163 MiB, just over the promised 160. It had built a sample, and ran four queries at a time on 1.2 million rows. Two more runs of nearly the same queries peaked at 154 and 150 MiB, the last beside 140 on an earlier build. Larger code and [pages that share memory](../231-ranks-in-place-of-sorting.md) are both possible causes.
-- A retention of 20 s deleted nothing in 166 s, while a continuous job's coordinators kept being replaced ([the eighteenth audit](../audit/runs.md#trials-on-the-release)). That was on the release, but the likely cause remains: each new coordinator waits 60 s before it moves the job's pin (`PIN_PERIOD` in `window_driver.rs`).
 - A lone `count(DISTINCT id)` with no `GROUP BY` did not narrow after the sample.
-- On a saturated disk, nodes on the embedded store piled up hundreds of blocked threads each, and had not recovered minutes later. The release and this build both did so.
 - In two noisy pairs of runs under 80 analysts, this build ended half as many jobs as the release: 9 and 7, against 18 and 13. The cause was not traced.
 - A reducer that waits for a paced slice's turn may be judged `slow_shuffle` for it.
 - [Deleting dropped tables early](../371-uploads-and-dropped-tables.md) can fail a query of one that is still being planned.

@@ -10,6 +10,7 @@
 //! - [`objects`]: access to S3 and HDFS, for all of the above.
 //! - [`simd`]: the vector instructions that scans and aggregates use.
 
+mod disk_turns;
 mod durable;
 pub mod ipc;
 pub mod meta;

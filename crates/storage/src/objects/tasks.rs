@@ -32,7 +32,7 @@ pub async fn with_urgency<T>(urgency: impl Into<Urgency>, work: impl Future<Outp
     URGENCY.scope(Some(urgency.into()), work).await
 }
 
-pub(super) fn urgency() -> Option<Urgency> {
+pub(crate) fn urgency() -> Option<Urgency> {
     URGENCY.try_with(|urgency| *urgency).ok().flatten()
 }
 

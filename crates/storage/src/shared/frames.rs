@@ -54,9 +54,8 @@ impl FrameWriter {
     /// Makes the object durable and visible.
     pub async fn finish(mut self) -> Result<(), Failure> {
         self.write_header(END_MARK, 0).await?;
-        self.store.check_mounted().await?;
-        self.sink.shutdown().await.map_err(|error| failed("write", &self.path, error))?;
-        self.store.check_mounted().await
+        let FrameWriter { store, path, mut sink, .. } = self;
+        store.commit(path.as_ref(), async move { sink.shutdown().await }).await
     }
 
     async fn write_header(&mut self, length: u64, checksum: u64) -> Result<(), Failure> {

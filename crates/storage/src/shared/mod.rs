@@ -30,9 +30,11 @@ use walkdir::WalkDir;
 
 pub use frames::{FrameReader, FrameWriter};
 
-use crate::objects::{Address, found, refusal_or_outage};
+use crate::disk_turns::DiskTurns;
+use crate::objects::{Address, Priority, found, refusal_or_outage, urgency};
 
 const IDENTITY: &str = "id";
+const FOLDER_WRITES_AT_ONCE: usize = 32;
 
 /// A handle on the shared store. Cloning it is cheap.
 #[derive(Clone, Debug)]
@@ -43,6 +45,8 @@ pub struct SharedStore {
     true_folder: Option<PathBuf>,
     /// Whether the store must hold the object [`IDENTITY`]. See [`SharedStore::identified`].
     is_identified: bool,
+    /// `None` for an object store, which has a gate.
+    folder_writes: Option<DiskTurns>,
 }
 
 #[derive(Clone, Debug)]
@@ -61,7 +65,13 @@ impl SharedStore {
             folder.ok_or_else(|| unusable(&"give a folder's full path"))?
         } else if let Some(address) = Address::parse(location)? {
             let objects = Arc::new(PrefixStore::new(address.store().clone(), address.key().clone()));
-            return Ok(Self { objects, root: Location::Store(address), true_folder: None, is_identified: false });
+            return Ok(Self {
+                objects,
+                root: Location::Store(address),
+                true_folder: None,
+                is_identified: false,
+                folder_writes: None,
+            });
         } else {
             location.into()
         };
@@ -72,6 +82,7 @@ impl SharedStore {
             objects: Arc::new(files.with_fsync(true)),
             root: Location::Folder(folder),
             true_folder: Some(true_folder),
+            folder_writes: Some(DiskTurns::new(FOLDER_WRITES_AT_ONCE)),
             is_identified: false,
         })
     }
@@ -86,6 +97,7 @@ impl SharedStore {
             objects: Arc::new(PrefixStore::new(self.objects.clone(), path_of(prefix)?)),
             root,
             true_folder: self.true_folder.as_ref().map(|folder| folder.join(prefix)),
+            folder_writes: self.folder_writes.clone(),
             is_identified: false,
         })
     }
@@ -176,8 +188,23 @@ impl SharedStore {
 
     /// Stores `bytes` without frames, for a format such as Parquet that is read from [`SharedStore::location_of`].
     pub async fn put_file(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
+        let (objects, path) = (self.objects.clone(), path_of(key)?);
+        self.commit(key, async move { objects.put(&path, bytes.into()).await.map(drop).map_err(io::Error::from) }).await
+    }
+
+    /// Runs the `write` that makes an object durable and visible. As at an object store's gate, a vital one does not wait:
+    /// there are few, and each holds up a stream or the cluster.
+    async fn commit(
+        &self,
+        key: &str,
+        write: impl Future<Output = io::Result<()>> + Send + 'static,
+    ) -> Result<(), Failure> {
         self.check_mounted().await?;
-        self.objects.put(&path_of(key)?, bytes.into()).await.map_err(|error| failed("write", key, error))?;
+        let written = match &self.folder_writes {
+            Some(turns) if urgency().is_none_or(|it| it.priority != Priority::Vital) => turns.run_async(write).await,
+            _ => write.await,
+        };
+        written.map_err(|error| failed("write", key, error))?;
         self.check_mounted().await
     }
 

@@ -16,8 +16,8 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
@@ -27,6 +27,7 @@ use parking_lot::{Condvar, Mutex};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Description, Inspection, Log, LogBackend, Message, Reader, Topic, Visitor, lost};
+use crate::disk_turns::DiskTurns;
 use crate::durable::{create_folder, sync_folder};
 
 /// A temporary file this old is presumed to be a dead writer's. If the writer was only frozen, its append fails.
@@ -34,6 +35,9 @@ const TEMPORARY_FILE_TTL: Duration = Duration::from_secs(600);
 
 /// For this long after an append has failed, its sender is taken to be waiting to try again.
 const RESEND_PAUSE: Duration = Duration::from_secs(5);
+
+/// Over all the logs of the process, which are on one disk.
+const CALLS_AT_ONCE: usize = 32;
 
 const REFUSED: &str = "drafts/refused";
 
@@ -261,8 +265,9 @@ async fn off_the_runtime<T: Send + 'static>(
     path: PathBuf,
     work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
 ) -> Result<T, Failure> {
-    let outcome = tokio::task::spawn_blocking(move || work(&path).map_err(|error| unusable(&path, &error))).await;
-    outcome.map_err(|error| Failure::Transient(format!("cannot use the log: {error}")))?
+    static TURNS: LazyLock<DiskTurns> = LazyLock::new(|| DiskTurns::new(CALLS_AT_ONCE));
+    let own = path.clone();
+    TURNS.run(move || work(&own)).await.map_err(|error| unusable(&path, &error))
 }
 
 fn unusable(path: &Path, error: &io::Error) -> Failure {
