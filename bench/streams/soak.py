@@ -121,13 +121,15 @@ class Soak(Run):
             while not samples or time.time() < min(self.ends_s, self.began_s + tenth * self.options.seconds / 10):
                 time.sleep(1)
                 disk_gb = int(subprocess.run(["du", "-sk", scratch], capture_output=True).stdout.split()[0]) * 1024e-9
-                samples.append((sum(memory_bytes(pid, "RssAnon") for pid in pids) >> 20, disk_gb))
+                metrics = [node.api.metrics() for node in self.cluster.nodes]
+                gauges = [sum(it.get(f"firstlight_{name}_bytes", 0) for it in metrics) for name in ("heap", "decoded")]
+                samples.append((sum(memory_bytes(pid, "RssAnon") for pid in pids), *gauges, disk_gb))
                 if disk_gb > self.options.disk and time.time() < self.ends_s:
                     print(f"Stopping early: the run takes {disk_gb:.1f} GB of disk", flush=True)
                     self.ends_s = time.time()
-            seconds, (memory_mib, disks_gb) = time.time() - began_s, zip(*samples, strict=True)
+            seconds, (resident, heap, cached, disks_gb) = time.time() - began_s, zip(*samples, strict=True)
             counts = [time.time() - self.began_s, (len(self.batches) - taken) * BATCH / seconds]
-            counts += [np.median(memory_mib), max(memory_mib)]
+            counts += [it / 2**20 for it in (np.median(resident), max(resident), np.median(heap), np.median(cached))]
             levels = [(sum(map(cpu_s, pids)) - used_s) / seconds, max(disks_gb), os.getloadavg()[0]]
             rows.append([*(f"{it:,.0f}" for it in counts), *(f"{it:.1f}" for it in levels)])
             print(*rows[-1], sep=" | ", flush=True)
@@ -187,7 +189,7 @@ def parse_options() -> argparse.Namespace:
     add("--partitions", type=int, default=8, help="of the log (default: 8)")
     add("--windows", type=int, nargs="+", default=[60, 1], help="a query for each length in seconds (default: 60 1)")
     add("--retention", type=int, default=60, help="of the stream, in seconds (default: 60)")
-    add("--disk", type=float, default=8, help="the GB at which to stop early (default: 8)")
+    add("--disk", type=float, default=12, help="the GB at which to stop early (default: 12)")
     return parser.parse_args()
 
 
@@ -216,7 +218,8 @@ def main() -> None:
         analysts = script(Random(), day, apis, lambda it: Question(replace(it, sql=soak.of_the_stream(it.sql))))
         playing = analysts_session.submit(play, analysts)
         resources = soak.watch_resources(Path(scratch))
-        print_table(["until s", "scans/s", "nodes' MiB: median", "most", "cores", "disk GB", "load"], resources)
+        memory = ["resident MiB: median", "most", "in use", "of that, cached columns"]
+        print_table(["until s", "scans/s", *memory, "cores", "disk GB", "load"], resources)
         for run in runs:
             run.result()
         report_analysts(day, playing.result()[0], options.retention)

@@ -125,6 +125,7 @@ impl ProgramLoader {
         if let Some(why) = statement.refusal_for_strikes(&self.records) {
             return Err(Failure::Permanent(why));
         }
+        self.catalog.evict_superseded(&tables);
         let plan = job.plan.clone();
         let result_spill = ResultSpill {
             run_store: self.run_store.clone(),

@@ -101,6 +101,7 @@ impl Monitor {
             ("jobs_coordinated", "Jobs that this node now coordinates", self.coordinators.count()),
             ("jobs_working", "Jobs that this node now has a worker in", self.workers.count()),
             ("jobs_unwatched", "Queries here that nobody watches, which go last", self.pool.unwatched_jobs()),
+            ("heap_bytes", "Memory that is allocated and not freed", firstlight_compute::budget::heap_bytes() as usize),
             ("decoded_bytes", "Tables' columns that are held decoded", self.catalog.decoded().bytes() as usize),
             ("ingest_bytes", "Memory held by batches that are being taken in", ingest_bytes),
             ("cache_bytes", "How much of the disk the cache takes", self.catalog.cache.bytes() as usize),

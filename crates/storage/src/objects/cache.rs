@@ -127,15 +127,19 @@ impl DiskCache {
         match bytes.split_last_chunk() {
             Some((body, &found)) if found == checksum(key, body) => bytes.truncate(bytes.len() - CHECKSUM_BYTES),
             _ => {
-                // A key that is being filled has no size yet, and its file is left alone.
-                if self.sizes.peek(&key).is_some() && self.sizes.remove(&key).is_some() {
-                    delete(&self.folder, key);
-                }
+                self.remove(key);
                 return None;
             }
         }
         self.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Some(bytes.into())
+    }
+
+    /// Evicts a key. One that is being filled has no size yet, and its file is left alone.
+    pub(crate) fn remove(&self, key: RangeKey) {
+        if self.sizes.peek(&key).is_some() && self.sizes.remove(&key).is_some() {
+            delete(&self.folder, key);
+        }
     }
 
     /// Claims a missing key. Returns `None` if it is cached, after waiting for any other claim on it. To avoid

@@ -52,6 +52,10 @@ impl ColumnFiles {
         }
     }
 
+    pub fn remove(&self, key: ColumnKey) {
+        self.disk.remove(self.file_key(key));
+    }
+
     fn file_key(&self, key: ColumnKey) -> u128 {
         digest((self.build, key))
     }

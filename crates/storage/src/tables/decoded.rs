@@ -210,6 +210,18 @@ impl DecodedColumns {
         let _columns = self.pinned.lock().remove(&block);
     }
 
+    /// Evicts all that is held of these blocks. Each comes with the digests of its columns, by which the disk knows them.
+    pub(super) fn evict(&self, blocks: &HashMap<BlockName, &[u128]>) {
+        self.tiers
+            .iter()
+            .chain([&self.unprotected])
+            .for_each(|part| part.retain(|key, _| !blocks.contains_key(&key.0)));
+        let Some(files) = &self.files else { return };
+        for (&block, columns) in blocks {
+            columns.iter().for_each(|&column| files.remove((block, column)));
+        }
+    }
+
     /// Whether the node can spare the memory to collect a column whose values may be long.
     pub(super) fn takes_wide_columns(&self) -> bool {
         self.capacity_bytes > 0

@@ -45,6 +45,7 @@ mod snapshot;
 mod source;
 mod stamps;
 mod statistics;
+mod superseded;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -77,5 +78,6 @@ pub use self::shared_read::SharedRead;
 pub use self::snapshot::Table;
 pub use self::source::{Occasion, Snapshot, SnapshotSource, SourceState, source_of};
 pub use self::statistics::ColumnStatistics;
+pub use self::superseded::Lineage;
 pub(crate) use self::text::{JsonColumns, cells_of};
 pub use self::types::{TIMESTAMP, parse_nested_schema, parse_schema, sql_type_name};

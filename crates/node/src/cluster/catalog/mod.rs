@@ -39,6 +39,7 @@ mod stream_extras;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::Instant;
 
 use firstlight_model::api::TableSummary;
 use firstlight_model::saved::{SavedId, Session, View};
@@ -48,7 +49,7 @@ use firstlight_storage::meta::{Generation, MetaStore, Put, Version};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Stream, StreamTable, Streams};
-use firstlight_storage::tables::{DecodedColumns, Segment, Table};
+use firstlight_storage::tables::{DecodedColumns, Lineage, Segment, Table};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -126,6 +127,8 @@ pub(crate) struct Catalog {
     /// The segments whose indexes this node has copied for jobs, or found copied.
     copied_segments: Cache<SegmentId, ()>,
     decoded: Arc<DecodedColumns>,
+    /// By the name of each stream's table that has been queried lately: its versions, and when the last was read.
+    lineages: Arc<Mutex<HashMap<String, (Lineage, Instant)>>>,
     checks: Checks,
     views: Cache<SavedId, Arc<View>>,
     /// What one user's saved tables may take.
@@ -157,6 +160,7 @@ impl Catalog {
             lost_segments: Mutex::default(),
             copied_segments: Cache::new(COPIED_SEGMENTS),
             decoded: Arc::new(decoded.backed_by(cache.clone(), super::versions::BUILD)),
+            lineages: Arc::default(),
             checks: Checks::default(),
             views: Cache::new(CACHED_VIEWS),
             saved_bytes_max,

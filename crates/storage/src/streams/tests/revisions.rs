@@ -1,6 +1,9 @@
 //! A stream that is altered, and the retention of its tables.
 
+use std::time::Instant;
+
 use super::*;
+use crate::tables::{DecodedColumns, Lineage};
 
 impl StreamFixture {
     /// Stores the stream's next revision, and returns the stream as it was.
@@ -84,9 +87,10 @@ fn expired_files_are_deleted_once_no_query_or_job_needs_them() {
         fixture.count_rows(&fixture.table_snapshot()).unwrap()
     };
 
-    fixture.runtime.block_on(stream.pin(job, &[7])).unwrap();
+    fixture.runtime.block_on(stream.pin_from(job, 0)).unwrap();
+    fixture.runtime.block_on(stream.advance_pin(job, &[7])).unwrap();
     assert_eq!(rows_after_expiry(&mut writer), 20);
-    fixture.runtime.block_on(stream.pin(job, &[8])).unwrap();
+    fixture.runtime.block_on(stream.advance_pin(job, &[8])).unwrap();
     assert_eq!(rows_after_expiry(&mut writer), 4);
     assert!(shown(&fixture.elsewhere(), &decisions[8]).contains("D8"));
     fixture.runtime.block_on(stream.unpin(job)).unwrap();
@@ -120,4 +124,26 @@ fn the_files_of_an_expired_index_go_with_it() {
     assert_eq!((fixture.count_rows(&fixture.table_snapshot()), fixture.count_rows(&pinned)), (Ok(0), Ok(20)));
     writer.collect_garbage(2 * YEAR, &HashSet::new()).unwrap();
     assert_eq!(fixture.files(), 0);
+}
+
+#[test]
+fn the_cached_columns_of_merged_files_are_evicted_and_those_of_listed_ones_stay() {
+    let (mut fixture, cache) = (StreamFixture::new(), Arc::new(DecodedColumns::new(1 << 24)));
+    let (mut writer, mut lineage) = (TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap(), Lineage::default());
+    cache.set_running_jobs(100);
+    let mut now = Instant::now();
+    // Gives how many columns the query had to decode, and whether the cache held any when it began.
+    let mut commit_and_query = || {
+        fixture.commit_next(&mut writer, 0);
+        let table = fixture.runtime.block_on(fixture.streams.table(&fixture.table_snapshot())).unwrap();
+        let table = Arc::new(table.sharing(cache.clone()));
+        now += Duration::from_secs(10);
+        lineage.advance(&table, now);
+        let (misses, held_any) = (cache.misses(), cache.bytes() > 0);
+        (0..table.block_count()).for_each(|block| drop(table.read(block, &[0]).unwrap()));
+        (cache.misses() - misses, held_any)
+    };
+    assert_eq!(commit_and_query(), (1, false));
+    (2..8).for_each(|_| assert_eq!(commit_and_query(), (1, true)));
+    assert_eq!(commit_and_query(), (1, false), "the eighth file is merged with the others");
 }
