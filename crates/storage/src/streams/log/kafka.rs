@@ -18,6 +18,7 @@ use firstlight_model::Failure;
 use firstlight_model::stream::Micros;
 use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::config::FromClientConfigAndContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::metadata::Metadata;
@@ -65,7 +66,10 @@ const DURABLE: [(&str, &str); 7] = [
 ];
 
 pub(super) type Admin = AdminClient<Login>;
-type Clients = (FutureProducer<Login>, Arc<Admin>);
+
+/// A client, and when it was created. That is on first use: each has threads and connections, and keeps asking the brokers
+/// for metadata. Most nodes of a large cluster need at most a producer.
+type OnDemand<Client> = Arc<Mutex<Option<(Arc<Client>, Instant)>>>;
 
 /// A topic setting's name, a test for values that can lose records, and how they can.
 type Risk = (&'static str, fn(&str) -> bool, &'static str);
@@ -76,38 +80,45 @@ pub(in crate::streams) struct Kafka {
     pub(super) login: Login,
     registry: Option<SchemaRegistry>,
     brokers: String,
-    /// The clients, and when they were created. That is on first use, because each has threads and most nodes of a
-    /// large cluster never need them.
-    clients: Arc<Mutex<Option<(Clients, Instant)>>>,
+    producer: OnDemand<FutureProducer<Login>>,
+    admin: OnDemand<Admin>,
 }
 
 impl Kafka {
     pub(super) fn open(brokers: &[String], properties: &str) -> Result<Kafka, Failure> {
         let brokers = brokers.join(",");
         let KafkaSettings { config, login, registry } = KafkaSettings::parse(&brokers, properties)?;
-        Ok(Kafka { config, login, registry, brokers, clients: Arc::default() })
+        Ok(Kafka { config, login, registry, brokers, producer: Arc::default(), admin: Arc::default() })
     }
 
-    fn clients(&self) -> Result<Clients, Failure> {
-        let mut clients = self.clients.lock();
-        if let Some((clients, _)) = &*clients {
-            return Ok(clients.clone());
+    /// The client in `slot`, which is first created with these `settings` if there is none.
+    fn client<Client: FromClientConfigAndContext<Login>>(
+        &self,
+        slot: &OnDemand<Client>,
+        settings: impl FnOnce(&mut ClientConfig) -> &mut ClientConfig,
+    ) -> Result<Arc<Client>, Failure> {
+        let mut slot = slot.lock();
+        if let Some((client, _)) = &*slot {
+            return Ok(client.clone());
         }
-        let mut producing = self.config.clone();
-        producing.set("acks", "all").set("linger.ms", "2").set("message.max.bytes", FRAMED_BYTES_MAX.to_string());
-        producing.set("message.timeout.ms", DEADLINE.as_millis().to_string());
-        let unusable = |error| Failure::Permanent(format!("cannot use Kafka at {}: {error}", self.brokers));
-        // The end offset must include open transactions: while there is one, the partition is not idle.
-        let admin =
-            self.config.clone().set("isolation.level", "read_uncommitted").create_with_context(self.login.clone());
-        let made =
-            (producing.create_with_context(self.login.clone()).map_err(unusable)?, Arc::new(admin.map_err(unusable)?));
-        Ok(clients.insert((made, Instant::now())).0.clone())
+        let client = settings(&mut self.config.clone()).create_with_context(self.login.clone());
+        let client =
+            client.map_err(|error| Failure::Permanent(format!("cannot use Kafka at {}: {error}", self.brokers)))?;
+        Ok(slot.insert((Arc::new(client), Instant::now())).0.clone())
+    }
+
+    fn producer(&self) -> Result<Arc<FutureProducer<Login>>, Failure> {
+        self.client(&self.producer, |config| {
+            config.set("acks", "all").set("linger.ms", "2").set("message.max.bytes", FRAMED_BYTES_MAX.to_string());
+            config.set("message.timeout.ms", DEADLINE.as_millis().to_string())
+        })
     }
 
     /// The admin client, logged in, for a request about `topic`.
     async fn admin(&self, topic: &str) -> Result<Arc<Admin>, Failure> {
-        let (admin, login) = (self.clients()?.1, self.login.clone());
+        // The end offset must include open transactions: while there is one, the partition is not idle.
+        let admin = self.client(&self.admin, |config| config.set("isolation.level", "read_uncommitted"))?;
+        let login = self.login.clone();
         if !login.is_needed() {
             return Ok(admin);
         }
@@ -118,14 +129,8 @@ impl Kafka {
 
     /// Builds a transient failure, and replaces the clients unless they were created only recently.
     fn failed(&self, verb: &str, topic: &str, why: impl Display) -> Failure {
-        if let Some(retired) = self.clients.lock().take_if(|(_, made)| made.elapsed() > DEADLINE) {
-            // Dropping the last handle blocks, so hold this one until the calls in flight have ended, and drop it off
-            // the runtime.
-            objects::detach(async {
-                tokio::time::sleep(DEADLINE * 3).await;
-                tokio::task::spawn_blocking(|| drop(retired));
-            });
-        }
+        retire(&self.producer);
+        retire(&self.admin);
         Failure::Transient(format!(
             "cannot {verb} the topic {topic} in Kafka at {}: {why}; if this lasts, check the brokers and credentials",
             self.brokers
@@ -317,7 +322,7 @@ impl Partition {
 
     async fn send(&self, payload: &[u8]) -> Result<u64, Failure> {
         let record = FutureRecord::<(), _>::to(&self.topic.name).partition(self.number).payload(payload);
-        let delivery = self.kafka.clients()?.0.send(record, Duration::ZERO).await;
+        let delivery = self.kafka.producer()?.send(record, Duration::ZERO).await;
         let offset = delivery.map_err(|(error, _)| self.kafka.failed("append to", &self.topic.name, error))?.offset;
         u64::try_from(offset).map_err(|_| self.kafka.failed("append to", &self.topic.name, "it gave no offset"))
     }
@@ -364,6 +369,16 @@ impl Log for Partition {
         let reader = consumer_of(self.kafka.config.clone(), self.kafka.login.clone())
             .and_then(|consumer| KafkaReader::open(consumer, &self.topic.name, self.number, offset, self.clone()));
         Ok(Box::new(reader.map_err(|error| self.kafka.failed("read", &self.topic.name, error))?))
+    }
+}
+
+fn retire<Client: Send + Sync + 'static>(slot: &OnDemand<Client>) {
+    if let Some(retired) = slot.lock().take_if(|(_, made)| made.elapsed() > DEADLINE) {
+        // Dropping the last handle blocks, so hold this one until the calls in flight have ended, and drop it off the runtime.
+        objects::detach(async {
+            tokio::time::sleep(DEADLINE * 3).await;
+            tokio::task::spawn_blocking(|| drop(retired));
+        });
     }
 }
 

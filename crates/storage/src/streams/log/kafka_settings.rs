@@ -22,6 +22,8 @@ impl KafkaSettings {
         config.set("socket.timeout.ms", "6000").set("socket.connection.setup.timeout.ms", "3000");
         // A frozen leader gives no error, so only a periodic refresh shows that it has been replaced.
         config.set("topic.metadata.refresh.interval.ms", "2000").set("metadata.max.age.ms", "900000");
+        // Otherwise each client of each node asks the brokers whether they want its telemetry.
+        config.set("enable.metrics.push", "false");
         for (line, number) in properties.lines().map(str::trim).zip(1..) {
             match line.split_once('=') {
                 _ if line.is_empty() || line.starts_with('#') => {}

@@ -9,6 +9,7 @@ mod kafka;
 mod kafka_describe;
 mod kafka_leader;
 mod kafka_login;
+mod kafka_queue;
 mod kafka_reader;
 mod kafka_settings;
 mod kafka_writer;
