@@ -146,6 +146,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 312 [A job that outlives its build has a successor](312-starting-a-job-again.md)
 - 313 [Retention counts only time that was seen to pass](313-retention-by-witnessed-time.md)
 - 314 [A million scans a second on one machine](314-a-million-scans-a-second.md)
+- 450 [What grew under a million scans a second](450-what-grew-in-the-soak.md)
+- 451 [A cluster's first stream waited for cold brokers of one core](451-why-a-first-stream-was-slow.md)
+- 452 [What a drained record costs](452-what-a-drained-record-costs.md)
+- 453 [Halts and resumptions in the simulator](453-simulating-resumptions.md)
 
 ## Stores and operations
 

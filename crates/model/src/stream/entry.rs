@@ -3,9 +3,11 @@
 //! Invariant: an entry can give the columns of every earlier revision, since decisions and continuous jobs name the one
 //! that they were made with. Columns and partitions are only ever added.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use super::{FormerLateness, MIN_TIME, Micros, Revision, Rules, StreamDefinition, StreamId, micros};
+use super::{FormerLateness, Head, MIN_TIME, Micros, Position, Revision, Rules, StreamDefinition, StreamId, micros};
 use crate::stored;
 
 /// What is stored of a stream, at one revision.
@@ -119,6 +121,29 @@ impl StreamEntry {
             next.former_lateness = Some(FormerLateness { lateness, until: now });
         }
         StreamEntry { definition, ..next }
+    }
+
+    /// The next revision, in which the partitions that have halted go on.
+    pub fn resuming(&self) -> StreamEntry {
+        StreamEntry { resumed: self.revision + 1, ..self.next() }
+    }
+
+    /// Whether a partition's `head` is from before a resumption that applies to it.
+    pub fn must_resume(&self, head: &Head) -> bool {
+        head.revision < if head.halted.is_some() { self.resumed } else { self.topic_replaced }
+    }
+
+    /// Where a partition goes on, given how far its table has got and the offsets that are `held` in the topic. What was
+    /// decided and never reached the table is read again. `None` for a stream's own log, which is salvaged instead.
+    pub fn offset_to_resume_at(&self, partition: u32, head: &Head, tabled: Position, held: Range<u64>) -> Option<u64> {
+        if head.revision < self.topic_replaced {
+            return Some(held.start);
+        }
+        self.definition.topic.as_ref()?;
+        let first = self.start_of(partition).map_or(0, |start| start.offset);
+        let reached =
+            if tabled.counts == head.position.counts { head.position.offset } else { tabled.offset.max(first) };
+        Some(reached.max(held.start).min(held.end))
     }
 
     /// The next revision, which has more `partitions`. The new ones start at `watermark`.

@@ -331,6 +331,13 @@ impl Decision {
         let (duplicates, conflicts, keys, unknown_schemas) = Default::default();
         Decision { from, to, times: None, clock, duplicates, conflicts, keys, revision, unknown_schemas, loss: None }
     }
+
+    /// The same decision, which also carries its partition over a `loss` to `offset`.
+    pub fn with_loss(mut self, loss: Loss, offset: u64) -> Decision {
+        (self.to.seq, self.to.offset) = (self.from.seq + 1, offset);
+        self.to.counts.rejected += 1;
+        Decision { loss: Some(loss), ..self }
+    }
 }
 
 /// Part of a log that a partition has gone on without. It is one row of `NAME_rejected`.

@@ -89,6 +89,15 @@ pub fn close(parts: &mut [TablePart]) {
     }
 }
 
+/// Adds a gap for so many `rows`, which the table will never get.
+pub fn append_gap(parts: &mut Vec<TablePart>, rows: u64) {
+    if rows > 0 {
+        close(parts);
+        let adjacent = parts.pop_if(|last| last.is_gap()).map_or(0, |gap| gap.rows);
+        parts.push(TablePart::gap(adjacent + rows));
+    }
+}
+
 /// Each part, with the numbers of its rows.
 pub fn numbered(parts: &[TablePart]) -> impl Iterator<Item = (Range<u64>, &TablePart)> {
     parts.iter().scan(0, |end, part| {

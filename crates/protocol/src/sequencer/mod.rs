@@ -161,11 +161,9 @@ impl Sequencer {
     /// Goes on at `offset` in an existing topic, without the messages before it. The caller must store the head.
     pub fn skip_to(&mut self, offset: u64, what: String, clock: Micros) {
         let from = self.head.position;
-        let mut to = Position { seq: from.seq + 1, offset, ..from };
-        to.counts.rejected += 1;
         self.head.expired_offsets += offset - from.offset;
-        let loss = Some(Loss { what, is_break: false });
-        self.head.record(Decision { loss, ..Decision::plain(from, to, clock, self.head.revision) });
+        let decision = Decision::plain(from, from, clock, self.head.revision);
+        self.head.record(decision.with_loss(Loss { what, is_break: false }, offset));
     }
 
     /// The open chunk's records have these `keys`, which are no columns, and name these `schemas`, which do not exist.

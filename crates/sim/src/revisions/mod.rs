@@ -3,8 +3,9 @@
 //! The sequencer, the revisions, the pins, and the policies for merging and expiring parts are the real ones. Several processes
 //! may each believe that the partition is theirs, with any revision that there has been. Any may stall or crash.
 //! All clocks may jump ahead together, and the whole cluster may be down. Continuous jobs come, go, and
-//! recover from their pins.
+//! recover from their pins. An existing topic may lose records, so that the partition halts until it is resumed.
 
+mod halts;
 mod sequencing;
 mod table;
 
@@ -36,6 +37,10 @@ pub enum StreamPromise {
     NoEarlyExpiry,
     /// Nothing expires that a continuous job needs.
     PinsHold,
+    /// Neither the table nor a job gets a record twice, even if a resumption reads it again.
+    NoRecordTwice,
+    /// The table passes over no record that the log still holds.
+    NoRecordSkipped,
     /// Once the faults are over, every record reaches the table and then expires.
     Progress,
 }
@@ -48,6 +53,8 @@ pub enum Flaw {
     ForgetsFormerLateness,
     BelievesTheClock,
     IgnoresPins,
+    ResumesPastTheTable,
+    ReadsAcrossBreaks,
 }
 
 /// How often the rare things happened in one run.
@@ -57,6 +64,9 @@ pub struct StreamRun {
     pub fenced_writes: u32,
     pub outdated_takeovers: u32,
     pub merges: u32,
+    pub resumptions: u32,
+    /// The resumptions that went back to an earlier offset.
+    pub rewinds: u32,
 }
 
 struct World {
@@ -68,13 +78,17 @@ struct World {
     /// Every revision so far. The last is the stored one.
     entries: Vec<StreamEntry>,
     log: Vec<Message>,
+    /// The first offset that the log still holds.
+    log_start: u64,
+    /// A record before this offset may be read again after a resumption, and be late only then.
+    read_twice_until: u64,
     head: (Head, u32),
     /// Each decision, with the offsets that its sequencer took for rows.
     chunks: Vec<(Decision, Vec<u64>)>,
     table: Table,
     pins: Pins,
-    /// The next chunk that each continuous job will read.
-    jobs: BTreeMap<JobId, u64>,
+    /// The next chunk that each continuous job will read, and the offset of the last record that it has counted.
+    jobs: BTreeMap<JobId, (u64, Option<u64>)>,
     sequencers: Vec<SequencerProcess>,
     writers: Vec<WriterProcess>,
     run: StreamRun,
@@ -87,6 +101,9 @@ pub fn run_stream(seed: u64, flaw: Option<Flaw>) -> Result<StreamRun, StreamProm
 
     world.alter(|definition| definition.retention = Some(RETENTION_MAX));
     (world.sequencers, world.writers, world.pins.held) = Default::default();
+    world.start_process(world.entry().clone());
+    world.sequence(0, 0)?;
+    world.accept_loss();
     world.start_process(world.entry().clone());
     for _ in 0..2 * RETENTION_MAX.as_secs() {
         world.elapsed += millis(1000);
@@ -116,6 +133,8 @@ impl World {
             clock_error,
             entries: vec![StreamEntry::new(StreamId(seed), "scans", definition, START, 1)],
             log,
+            log_start: 0,
+            read_twice_until: 0,
             head: (Head::start(NodeId { seat: 0, incarnation: 1 }, 0), 0),
             chunks,
             table,
@@ -157,7 +176,9 @@ impl World {
                     if self.rng.percent(30) { self.any_below(self.entries.len()) } else { self.entries.len() - 1 };
                 self.start_process(self.entries[known].clone());
             }
-            5..70 => self.send(),
+            5 if self.rng.percent(20) => self.expire_log(),
+            6..9 => self.accept_loss(),
+            9..70 => self.send(),
             70..130 if !self.sequencers.is_empty() => {
                 let (process, shown) = (self.any_below(self.sequencers.len()), self.rng.pick(&[0, 1, 1, 2, 5]));
                 self.sequence(process, shown)?;
@@ -198,6 +219,7 @@ impl World {
         }
         self.sequencers.truncate(PROCESSES_MAX - 1);
         self.writers.truncate(PROCESSES_MAX - 1);
+        self.resume_if_due(&entry);
         self.start_sequencer(entry.clone());
         self.start_writer(entry);
     }
@@ -205,18 +227,35 @@ impl World {
     /// A continuous job starts, reads a chunk, moves its pin, recovers from its pin, or ends.
     fn step_job(&mut self) -> Result<(), StreamPromise> {
         let job = JobId(self.rng.within(0..=1).into());
-        let pin = self.pins.hold_all(job)[0];
-        let next = *self.jobs.entry(job).or_insert(pin);
+        if !self.jobs.contains_key(&job) {
+            self.pins.hold_all(job);
+            self.pins.advance(job, &[self.head.0.unbroken_from]);
+        }
+        let pin = self.pins.held[&job][0];
+        let (next, last) = *self.jobs.entry(job).or_insert((pin, None));
         match self.rng.within(0..=49) {
-            0 => _ = (self.jobs.remove(&job), self.pins.held.remove(&job)),
-            1..3 => _ = self.jobs.insert(job, pin),
-            3..6 => _ = self.pins.held.insert(job, vec![next]),
+            draw if draw == 0 || self.is_unreadable(next) => _ = (self.jobs.remove(&job), self.pins.held.remove(&job)),
+            1..3 => _ = self.jobs.insert(job, (pin, None)),
+            3..6 => self.pins.advance(job, &[next]),
+            // A deposed coordinator's write lands late.
+            6 => self.pins.advance(job, &[pin / 2]),
             _ if next < self.chunks.len() as u64 => {
                 self.check_chunk(next)?;
-                self.jobs.insert(job, next + 1);
+                let rows = &self.chunks[next as usize].1;
+                demand(rows.iter().all(|&offset| Some(offset) > last), StreamPromise::NoRecordTwice)?;
+                self.jobs.insert(job, (next + 1, rows.last().copied().or(last)));
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether a job fails at this chunk, because it is a break or its rows are behind one.
+    fn is_unreadable(&self, seq: u64) -> bool {
+        let is_break = |(it, _): &(Decision, _)| it.loss.as_ref().is_some_and(|loss| loss.is_break);
+        match self.chunks.get(seq as usize).is_some_and(is_break) {
+            true => self.flaw != Some(Flaw::ReadsAcrossBreaks),
+            false => seq < self.head.0.unbroken_from,
+        }
     }
 }

@@ -17,7 +17,7 @@ pub(super) struct Message {
 }
 
 impl Message {
-    fn is_row_for(&self, entry: &StreamEntry) -> bool {
+    pub(super) fn is_row_for(&self, entry: &StreamEntry) -> bool {
         columns_of(entry) < self.rejected_from
     }
 }
@@ -52,6 +52,11 @@ impl World {
     pub(super) fn sequence(&mut self, process: usize, shown: usize) -> Result<(), StreamPromise> {
         let (clock, mut process) = (self.clock(), self.sequencers.remove(process));
         let SequencerProcess { entry, sequencer, head_version } = &mut process;
+        if *head_version == self.head.1 && (self.head.0.halted.is_some() || self.has_lost_records()) {
+            self.head.0.halted = Some(String::new());
+            self.head.1 += 1;
+            return Ok(());
+        }
         let (mut position, mut times, mut rows) = (sequencer.head().position, EventTimes::default(), Vec::new());
         let mut late = Vec::new();
         let end = self.log.len().min((position.offset as usize).saturating_add(shown)) as u64;
@@ -79,6 +84,7 @@ impl World {
         self.head = (sequencer.head().clone(), *head_version);
         self.chunks.extend(decision.map(|decision| (decision, rows)));
         self.sequencers.push(process);
+        late.retain(|&offset| offset >= self.read_twice_until);
         late.into_iter().try_for_each(|offset| self.check_may_be_late(&self.log[offset as usize]))
     }
 
@@ -91,6 +97,9 @@ impl World {
 
     /// The offsets of a chunk's rows, as a process that has `entry` reads them from the log.
     pub(super) fn replay(&self, entry: &StreamEntry, decision: &Decision) -> Vec<u64> {
+        if decision.loss.is_some() {
+            return Vec::new();
+        }
         let is_flawed = self.flaw == Some(Flaw::ReplaysByLatestColumns);
         let entry = entry.as_of(if is_flawed { entry.revision } else { decision.revision });
         (decision.from.offset..decision.to.offset).filter(|&it| self.log[it as usize].is_row_for(&entry)).collect()

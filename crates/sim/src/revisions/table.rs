@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use firstlight_model::stream::parts::{Merge, TablePart, merged, next_merge};
+use firstlight_model::stream::parts::{Merge, TablePart, append_gap, merged, next_merge};
 use firstlight_model::stream::retention::{self, RetentionClock, Witness};
-use firstlight_model::stream::{StreamEntry, micros};
+use firstlight_model::stream::{Decision, Position, StreamEntry, micros};
 
 use super::{Flaw, StreamPromise, World, demand};
 
 /// A row takes one byte.
 const FULL_BYTES: u64 = 12;
+
+/// In place of the offset of a row that the table never got.
+const LOST: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(super) struct Table {
@@ -18,6 +21,8 @@ pub(super) struct Table {
     chunks: usize,
     /// Each row's offset, and the real time at which it was stored. Those that have expired are still here.
     rows: Vec<(u64, Duration)>,
+    /// The offset after the last row.
+    next_offset: u64,
     clock: Option<RetentionClock>,
     /// The real time at which `clock` began. It believes the cluster's clock about all that came before.
     clock_began: Duration,
@@ -46,6 +51,24 @@ impl World {
         self.writers.push(WriterProcess { entry, parts, version, witness: Witness::default() });
     }
 
+    /// The position after the table's last chunk.
+    pub(super) fn tabled(&self) -> Position {
+        self.chunks[..self.table.chunks].last().map_or(Position::start(0), |(decision, _)| decision.to)
+    }
+
+    /// The chunks that the table has yet to take.
+    pub(super) fn untabled(&self) -> &[(Decision, Vec<u64>)] {
+        &self.chunks[self.table.chunks..]
+    }
+
+    /// Moves the table past the resumption that has just been decided. A gap stands for the rows that it never got.
+    pub(super) fn resume_table(&mut self) {
+        let (table, rows) = (&mut self.table, self.head.0.position.counts.rows());
+        append_gap(&mut table.parts, rows - table.rows.len() as u64);
+        table.rows.resize(rows as usize, (LOST, self.elapsed));
+        table.chunks = self.chunks.len();
+    }
+
     /// One turn of a writer. Only its manifest is fenced, so a deposed one still moves the clock and the pins' floor.
     pub(super) fn write_table(&mut self, process: usize) -> Result<(), StreamPromise> {
         let mut writer = self.writers.remove(process);
@@ -66,14 +89,24 @@ impl World {
         let mut gone = self.table.rows[expired_before..self.table.expired_rows() as usize].iter();
         let is_due =
             |stored| stored < self.table.clock_began || retention.is_some_and(|it| stored + it <= self.elapsed);
-        demand(gone.all(|&(_, stored)| is_due(stored)), StreamPromise::NoEarlyExpiry)
+        demand(gone.all(|&(offset, stored)| offset == LOST || is_due(stored)), StreamPromise::NoEarlyExpiry)
     }
 
     fn commit(&mut self, writer: &mut WriterProcess) -> Result<(), StreamPromise> {
         let (now, first_row) = (self.clock(), self.table.rows.len());
-        for (decision, rows) in &self.chunks[std::mem::replace(&mut self.table.chunks, self.chunks.len())..] {
+        while let Some((decision, rows)) = self.chunks.get(self.table.chunks).filter(|it| !self.has_expired(&it.0)) {
             demand(self.replay(&writer.entry, decision) == *rows, StreamPromise::ReplayAgrees)?;
-            self.table.rows.extend(rows.iter().map(|&offset| (offset, self.elapsed)));
+            for &offset in rows {
+                demand(offset >= self.table.next_offset, StreamPromise::NoRecordTwice)?;
+                let mut passed = self.table.next_offset.max(self.log_start)..offset;
+                demand(
+                    !passed.any(|it| self.log[it as usize].is_row_for(self.entry())),
+                    StreamPromise::NoRecordSkipped,
+                )?;
+                self.table.rows.push((offset, self.elapsed));
+                self.table.next_offset = offset + 1;
+            }
+            self.table.chunks += 1;
         }
         let (rows, parts) = ((self.table.rows.len() - first_row) as u64, &mut writer.parts);
         if rows > 0 {

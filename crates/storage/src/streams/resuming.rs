@@ -43,8 +43,7 @@ impl Streams {
         }
         let is_halted = stream.wait_for_halted_tables().await?;
         let resume = |entry: &StreamEntry| {
-            let mut next = entry.next();
-            next.resumed = next.revision;
+            let mut next = entry.resuming();
             if is_replaced && entry.topic_id != found.id {
                 (next.topic_id, next.topic_replaced) = (found.id, next.revision);
                 next.starts = vec![Some(PartitionStart::WHOLE); entry.partitions as usize];
@@ -82,7 +81,7 @@ impl Stream {
 
     /// Whether a partition's `head` is from before a resumption that applies to it.
     pub fn must_resume(&self, head: &Head) -> bool {
-        head.revision < if head.halted.is_some() { self.entry.resumed } else { self.entry.topic_replaced }
+        self.entry.must_resume(head)
     }
 
     /// The decision that resumes a partition. `None` if its table must first take more from its log. It blocks.
@@ -101,11 +100,8 @@ impl Stream {
         let mut decision = Decision::plain(from, from, clock, self.revision());
         let mut is_break = tabled.counts != from.counts;
 
-        let offset = if head.revision < self.entry.topic_replaced {
-            first
-        } else if self.definition().topic.is_some() {
-            let reached = if is_break { tabled.offset.max(self.first_position(partition).offset) } else { from.offset };
-            reached.max(first).min(end)
+        let offset = if let Some(offset) = self.entry.offset_to_resume_at(partition, head, tabled, first..end) {
+            offset
         } else if tabled.offset.max(first) < from.offset.min(held_end) {
             return Ok(None);
         } else {
@@ -121,8 +117,6 @@ impl Stream {
             runtime.block_on(self.pad_log(partition, offset.saturating_sub(end)))?;
             offset
         };
-        (decision.to.seq, decision.to.offset) = (from.seq + 1, offset);
-        decision.to.counts.rejected += 1;
 
         let mut what = format!(
             "partition {partition} stopped at offset {}, since {cause}. It goes on at offset {offset}",
@@ -132,7 +126,7 @@ impl Stream {
             what +=
                 &format!(". The table lacks {lacking} of the records that had been read, unless they are read again");
         }
-        Ok(Some(Decision { loss: Some(Loss { what, is_break }), ..decision }))
+        Ok(Some(decision.with_loss(Loss { what, is_break }, offset)))
     }
 
     /// A stream's own offsets never go back, since a writer that was frozen may yet trim the log to one of them.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::Failure;
-use firstlight_model::stream::parts::{Merge, TablePart, close, merged, next_merge};
+use firstlight_model::stream::parts::{Merge, TablePart, append_gap, close, merged, next_merge};
 use firstlight_model::stream::retention::{self, Witness};
 use firstlight_model::stream::{Decision, Micros, Position, micros};
 
@@ -140,12 +140,8 @@ impl TableWriter {
             return Ok(());
         };
         let end = resumption.to.counts.rows();
-        if let mut lacking @ 1.. = end - self.rows() {
-            let parts = &mut self.manifest.parts[StreamTable::Records as usize];
-            close(parts);
-            lacking += parts.pop_if(|last| last.is_gap()).map_or(0, |gap| gap.rows);
-            parts.push(TablePart::gap(lacking));
-        }
+        let lacking = end - self.rows();
+        append_gap(&mut self.manifest.parts[StreamTable::Records as usize], lacking);
         if loss.is_break {
             self.manifest.unbroken_from = end;
         }
