@@ -146,7 +146,7 @@ impl Folder {
 /// Identifies one version of a file's contents, whichever table the file is in.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FileIdentity {
-    path: PathBuf,
+    pub path: PathBuf,
     size_bytes: u64,
     fingerprint: i128,
 }

@@ -2,11 +2,9 @@
 
 use std::hash::Hash;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use firstlight_model::{SegmentId, TableVersion};
-use firstlight_sql::Tables;
-use firstlight_storage::tables::{DecodedColumns, Lineage, Sample, Segment, Table};
+use firstlight_storage::tables::{DecodedColumns, Sample, Segment, Table};
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 
@@ -14,30 +12,12 @@ use super::Catalog;
 
 const CACHED_INDEXES: usize = 256;
 
-/// A lineage holds an index, so that of a table which is no longer queried, and may have been dropped, is let go.
-const LINEAGE_TTL: Duration = Duration::from_secs(3600);
-
 pub(super) type IndexKey = (TableVersion, Vec<SegmentId>);
 
 impl Catalog {
     /// The cache of tables' decoded columns.
     pub(crate) fn decoded(&self) -> &DecodedColumns {
         &self.decoded
-    }
-
-    /// Evicts, in the background, the columns of files that the streams among a query's `tables` no longer have.
-    pub(crate) fn evict_superseded(&self, tables: &Tables) {
-        for (name, table) in tables.iter().filter(|(_, table)| table.recipe().is_some()) {
-            let (lineages, name, table) = (self.lineages.clone(), name.clone(), table.clone());
-            tokio::task::spawn_blocking(move || {
-                // Queries that come together read nearly the same version, so none waits for another.
-                let (Some(mut lineages), now) = (lineages.try_lock(), Instant::now()) else { return };
-                let (lineage, read_at) = lineages.entry(name).or_insert_with(|| (Lineage::default(), now));
-                lineage.advance(&table, now);
-                *read_at = now;
-                lineages.retain(|_, (_, read_at)| now - *read_at < LINEAGE_TTL);
-            });
-        }
     }
 
     pub(super) fn attach_caches(&self, table: Table) -> Arc<Table> {

@@ -10,7 +10,7 @@
 //! | `saved`, `directory`, `dropped` | stores the views and tables that users save, with their names and owners |
 //! | `following`, `source_record` | compares a table with its source, and publishes new versions |
 //! | `periodic_checks` | has one node do that for every table |
-//! | `indexes`, `index_parts`, `index_relay`, `caches`, `preload` | stores, loads and caches versions |
+//! | `indexes`, `index_parts`, `index_relay`, `caches`, `preload`, `superseded` | stores, loads and caches versions |
 //! | `samples`, `sample_record`, `pinned_indexes` | records tables' samples |
 //! | `id_samples` | chooses a table's ids, and records their samples |
 
@@ -35,11 +35,11 @@ mod saved;
 mod single_flight;
 mod source_record;
 mod stream_extras;
+mod superseded;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
-use std::time::Instant;
 
 use firstlight_model::api::TableSummary;
 use firstlight_model::saved::{SavedId, Session, View};
@@ -49,7 +49,7 @@ use firstlight_storage::meta::{Generation, MetaStore, Put, Version};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Stream, StreamTable, Streams};
-use firstlight_storage::tables::{DecodedColumns, Lineage, Segment, Table};
+use firstlight_storage::tables::{DecodedColumns, Segment, Table};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -127,8 +127,8 @@ pub(crate) struct Catalog {
     /// The segments whose indexes this node has copied for jobs, or found copied.
     copied_segments: Cache<SegmentId, ()>,
     decoded: Arc<DecodedColumns>,
-    /// By the name of each stream's table that has been queried lately: its versions, and when the last was read.
-    lineages: Arc<Mutex<HashMap<String, (Lineage, Instant)>>>,
+    /// By name, the streams' tables that have been queried lately.
+    queried_streams: Mutex<HashMap<String, superseded::QueriedStream>>,
     checks: Checks,
     views: Cache<SavedId, Arc<View>>,
     /// What one user's saved tables may take.
@@ -160,7 +160,7 @@ impl Catalog {
             lost_segments: Mutex::default(),
             copied_segments: Cache::new(COPIED_SEGMENTS),
             decoded: Arc::new(decoded.backed_by(cache.clone(), super::versions::BUILD)),
-            lineages: Arc::default(),
+            queried_streams: Mutex::default(),
             checks: Checks::default(),
             views: Cache::new(CACHED_VIEWS),
             saved_bytes_max,

@@ -162,6 +162,9 @@ impl Stream {
         if let Some(later) = manifests.iter().map(|manifest| manifest.revision).find(|&it| it > self.revision()) {
             return Box::pin(self.at_least(later).await?.snapshot_as(schema, kind)).await;
         }
+        for (kind, name, _) in manifests.iter().flat_map(|manifest| manifest.retired.iter().chain(&manifest.expired)) {
+            self.stores.cache.parts.remove(&kind.key(self.id(), name));
+        }
         let schema = schema(self).clone();
         let parts = manifests.iter().flat_map(|manifest| &manifest.parts[kind as usize]);
         let names = parts.filter(|part| !part.is_gap()).map(|part| part.name.clone());

@@ -44,7 +44,12 @@ impl Weighter<FooterKey, ArrowReaderMetadata> for ByMemory {
     }
 }
 
-/// Keeps the cache of footers within `bytes`. A stream writes new files for ever, and so fills whatever room there is.
+/// Evicts the footer of each file that `is_gone`.
+pub fn evict_footers(is_gone: impl Fn(&std::path::Path) -> bool) {
+    CACHE.retain(|(file, _), _| !is_gone(&file.path));
+}
+
+/// Keeps the cache of footers within `bytes`.
 pub fn limit_cached_footers(bytes: u64) {
     CACHE.set_capacity(bytes.min(CACHE_BYTES));
 }
