@@ -28,7 +28,7 @@ TOPIC, WINDOW_S, SCANS_A_SECOND = "backlog", 60, 200_000
 
 def fill(kafka: Kafka, scans: Scans, options: argparse.Namespace) -> dict[int, datetime]:
     """Produces one scan per message, as an ordinary producer would. Returns the time of each batch."""
-    kafka.create_topic(TOPIC, options.partitions, replicas=1)
+    kafka.create_topic(TOPIC, options.partitions, replicas=1, config={"message.timestamp.type": options.timestamps})
     producer, first_s = kafka.producer(linger_ms=50, compression_type=options.compression), time.time() - 3600
     sent = {number: moment(first_s + number * BATCH / SCANS_A_SECOND) for number in range(options.records // BATCH)}
     for number, at in sent.items():
@@ -59,6 +59,7 @@ def main() -> None:
     add("--partitions", type=int, default=8, help="of the topic (default: 8)")
     add("--records", type=int, default=30_000_000, help="in the backlog, at 250 bytes each (default: 30 million)")
     add("--compression", default="none", help="of the backlog's messages (default: none)")
+    add("--timestamps", default="CreateTime", help="or LogAppendTime, which needs no survey (default: CreateTime)")
     add("--runs", type=int, default=3, help="of each, after one that warms it up (default: 3)")
     options = parser.parse_args()
     firstlight, rates = Firstlight(options.binary), {"Firstlight": [], "Flink": []}

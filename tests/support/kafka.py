@@ -75,9 +75,9 @@ class Kafka:
         settings = {name.replace("_", "."): value for name, value in settings.items()}
         return Producer({"bootstrap.servers": self.addresses, "enable.idempotence": True} | QUIET | settings)
 
-    def create_topic(self, name: str, partitions: int, replicas: int = 3) -> None:
+    def create_topic(self, name: str, partitions: int, replicas: int = 3, config: dict[str, str] | None = None) -> None:
         admin = self.admin()
-        admin.create_topics([NewTopic(name, partitions, replicas)])[name].result()
+        admin.create_topics([NewTopic(name, partitions, replicas, config=config or {})])[name].result()
         wait_until(self.is_whole, f"every broker has {name}")
 
     def offsets(self, which: OffsetSpec) -> dict[tuple[str, int], int]:
