@@ -188,9 +188,8 @@ def parse_options() -> argparse.Namespace:
     add("--brokers", type=int, choices=(1, 3), default=1, help="three take about 3 GB more of disk (default: 1)")
     add("--partitions", type=int, default=8, help="of the log (default: 8)")
     add("--windows", type=int, nargs="+", default=[60, 1], help="a query for each length in seconds (default: 60 1)")
-    # The sample is some 20 s behind, and a query uses it only if it covers nine tenths of the table.
-    add("--retention", type=int, default=240, help="of the stream, in seconds (default: 240)")
-    add("--disk", type=float, default=20, help="the GB at which to stop early (default: 20)")
+    add("--retention", type=int, default=60, help="of the stream, in seconds (default: 60)")
+    add("--disk", type=float, default=12, help="the GB at which to stop early (default: 12)")
     return parser.parse_args()
 
 
