@@ -43,12 +43,16 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 213 [An etcd that stayed overloaded](213-an-etcd-that-stayed-overloaded.md)
 - 300 [No slow node sets the wait](300-no-slow-node-sets-the-wait.md)
 - 301 [The merged build on 400 machines](301-the-merged-build-on-400-machines.md)
+- 400 [What a lost tenth of the machines made openings wait for](400-what-a-lost-tenth-waited-for.md)
+- 401 [Shorter wide rounds](401-shorter-wide-rounds.md)
+- 402 [The last run on 400 machines](402-the-last-run-on-400-machines.md)
 - 310 [Asking less of etcd, and less still when it is slow](310-asking-less-of-etcd.md)
 - 311 [Windows waited at their own node's gate](311-why-windows-were-late.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
 - 233 [The rush again, on a quiet machine](233-the-rush-again.md)
 - 380 [The rush and twice the capacity, against the release](380-the-release-against-its-successor.md)
 - 381 [Two full runs of the tests](381-two-full-runs-of-the-tests.md)
+- 460 [What the tests waited for, and where they raced](460-what-the-tests-waited-for.md)
 - 340 [Shared scans, with no common order](340-shared-scans.md)
 - 341 [Sixteen-bit codes, and what a job and a chunk cost](341-codes-and-tiles.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
@@ -200,6 +204,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 361 [Threads that help](361-threads-that-help.md)
 - 362 [Windows and sorts](362-windows-and-sorts.md)
 - 363 [Limiting the planner by work](363-limiting-the-planner-by-work.md)
+- 440 [One planner](440-one-planner.md)
+- 441 [Binding once](441-binding-once.md)
 
 ## Tests and audits
 
