@@ -13,5 +13,6 @@ in the job's first 0.3 s, and up to 112 MiB of it was pages of the executable. I
 
 **Fix.** It looks every 10 ms meanwhile, and releases its code again above seven eighths of the budget. The test is unchanged.
 On a lightly optimised build, ten runs peaked at 125 to 141 MiB before. After, nine peaked at 121 to 131, and one at 145: code can still come back within a single look.
+Those runs used a copy of the executable. On the file that the linker wrote, seven other such tests peaked at 111 to 117 MiB after the fix, probably since its folios are smaller.
 
 **Cost.** More page faults, on a node of under 512 MiB that is nearly full.
