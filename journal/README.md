@@ -55,6 +55,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 460 [What the tests waited for, and where they raced](460-what-the-tests-waited-for.md)
 - 340 [Shared scans, with no common order](340-shared-scans.md)
 - 341 [Sixteen-bit codes, and what a job and a chunk cost](341-codes-and-tiles.md)
+- 420 [A large row group in an object store](420-large-row-groups-in-a-store.md)
+- 421 [Queries that we had not tuned](421-queries-that-we-had-not-tuned.md)
+- 422 [The data path against its goals](422-the-data-path-against-its-goals.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
