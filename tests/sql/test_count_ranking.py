@@ -3,8 +3,8 @@
 import duckdb
 
 from support.cluster import running_cluster
-from support.events import answers
-from support.pause_points import between_cuts
+from support.events import final
+from support.pause_points import held_in_scan
 from support.tables import Table
 
 # Keys 0 to 4 have 12,000 rows each, keys 5 to 44 half as many, and 300,000 others have one.
@@ -16,8 +16,9 @@ def test_the_leaders_are_shown_wherever_they_lie_among_many_small_groups(firstli
     duckdb.sql(f"COPY ({ROWS}) TO '{table.path}' (ROW_GROUP_SIZE 20000)")
     with running_cluster(firstlight, tmp_path, nodes=1, threads=2) as cluster:
         cluster.add_sampled_table("t", table, "1/4")
-        sql = f"SELECT key, count(*) AS n FROM t GROUP BY key ORDER BY n DESC LIMIT 5 {between_cuts(6)}"
-        shown = [it for it in answers(cluster.api.run(sql, reducers=1, every="20ms")) if it["coverage"] > 0.2]
-        assert len(shown) > 1
-        for answer in shown:
-            assert {row["key"] for row in answer["rows"]} == set(range(5)), answer["coverage"]
+        with held_in_scan(50) as comment:
+            sql = f"SELECT key, count(*) AS n FROM t GROUP BY key ORDER BY n DESC LIMIT 5 {comment}"
+            events = cluster.api.watch(cluster.api.submit(sql, reducers=1, every="20ms"))
+            estimate = next(it for it in events if it["type"] == "estimate" and it["coverage"] > 0.2)
+        for answer in (estimate, final(list(events))):
+            assert {row["key"] for row in answer["rows"]} == set(range(5))
