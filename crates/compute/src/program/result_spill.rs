@@ -3,23 +3,22 @@
 //! Invariant: each object has a unique key, and is complete and durable before anyone is told that key. So attempts
 //! cannot overwrite each other, and a reader does not depend on the writer being alive.
 
-use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_storage::shared::{FrameWriter, SharedStore};
 use tokio::runtime::Handle;
-use tokio::task::{JoinError, JoinHandle};
 
 use crate::answer::ArrowRows;
 use crate::budget;
 use crate::error::Result;
 use crate::runs::RunStore;
 
-const QUEUED_BATCHES_MAX: usize = 3;
-const QUEUED_BATCH_BYTES_MAX: usize = 2 << 20;
+/// A round's rows are held several times over, so they take only one of this many parts of a node's memory.
+const NODE_PARTS_FOR_A_ROUND: u64 = 256;
+const ROUND_BYTES_MAX: u64 = 32 << 20;
 
 /// Where one query may spill its results. The methods block.
 #[derive(Clone)]
@@ -37,6 +36,11 @@ pub struct ResultSpill {
 }
 
 impl ResultSpill {
+    /// How many bytes of a large answer's rows this node's threads share out at a time.
+    pub fn round_bytes() -> usize {
+        (budget::node_limit_bytes().unwrap_or(0) / NODE_PARTS_FOR_A_ROUND).min(ROUND_BYTES_MAX) as usize
+    }
+
     /// Stores the frames that `produce` gives. Returns their key.
     pub fn write<E: From<Failure>>(
         &self,
@@ -50,18 +54,19 @@ impl ResultSpill {
     }
 
     /// Stores the rows that clients will read, where they need not be copied when the job ends. Returns their key.
-    ///
-    /// One thread merges them all, and compressing is its costliest step. So a few small batches at a time are compressed
-    /// beside it, which stops whenever the task does.
     pub fn write_answer<E: From<Failure>>(
         &self,
         produce: impl FnOnce(&mut dyn FnMut(RecordBatch) -> Result<()>) -> Result<(), E>,
     ) -> Result<String, E> {
         let key = new_key(&self.answer_prefix);
-        let mut writer =
-            AnswerWriter { frames: self.store.writer(&key)?, runtime: &self.runtime, queue: VecDeque::new() };
+        let mut writer = AnswerWriter {
+            frames: self.store.writer(&key)?,
+            runtime: &self.runtime,
+            round: Vec::new(),
+            round_bytes: 0,
+        };
         produce(&mut |batch| writer.write(batch))?;
-        writer.drain_to(0)?;
+        writer.flush()?;
         budget::block_on(&self.runtime, writer.frames.finish())?;
         Ok(key)
     }
@@ -79,32 +84,28 @@ fn new_key(prefix: &str) -> String {
     format!("{prefix}/{:016x}", RandomState::new().hash_one(()))
 }
 
-/// Compresses an answer's batches, and writes them in order.
+/// Compresses an answer's batches on the node's free threads, and writes them in order.
 struct AnswerWriter<'a> {
     frames: FrameWriter,
     runtime: &'a Handle,
-    /// The batches that are being compressed. Each is also held here, so that the thread which is charged for it frees it.
-    queue: VecDeque<(RecordBatch, JoinHandle<Result<ArrowRows>>)>,
+    /// The batches that wait to be compressed.
+    round: Vec<RecordBatch>,
+    round_bytes: usize,
 }
 
 impl AnswerWriter<'_> {
     fn write(&mut self, batch: RecordBatch) -> Result<()> {
-        // Only the task's own thread has a memory account, and a stack for deeply nested types.
-        let is_flat = batch.columns().iter().all(|column| !column.data_type().is_nested());
-        if !is_flat || batch.get_array_memory_size() > QUEUED_BATCH_BYTES_MAX {
-            self.drain_to(0)?;
-            return write_copy(self.runtime, &mut self.frames, ArrowRows::compress(&batch)?.bytes());
-        }
-        self.queue.push_back((batch.clone(), self.runtime.spawn_blocking(move || ArrowRows::compress(&batch))));
-        self.drain_to(QUEUED_BATCHES_MAX)
+        let size = |it: &ArrayRef| it.to_data().get_slice_memory_size().unwrap_or(it.get_array_memory_size());
+        self.round_bytes += batch.columns().iter().map(size).sum::<usize>();
+        self.round.push(batch);
+        if self.round_bytes >= ResultSpill::round_bytes() { self.flush() } else { Ok(()) }
     }
 
-    fn drain_to(&mut self, queued: usize) -> Result<()> {
-        for (_batch, compressing) in self.queue.drain(..self.queue.len().saturating_sub(queued)) {
-            let write = async { self.frames.write(compressing.await.map_err(uncompressed)??.bytes().clone()).await };
-            budget::block_on_uncharged(self.runtime, write)?;
-        }
-        Ok(())
+    fn flush(&mut self) -> Result<()> {
+        self.round_bytes = 0;
+        let batches = std::mem::take(&mut self.round).into_iter();
+        let compressed = budget::in_parallel(batches, |batch| ArrowRows::compress(&batch))?;
+        compressed.into_iter().try_for_each(|rows| write_copy(self.runtime, &mut self.frames, rows.bytes()))
     }
 }
 
@@ -112,10 +113,4 @@ impl AnswerWriter<'_> {
 /// store gets a copy that is not charged, or the task would seem to hold all that it ever wrote.
 fn write_copy(runtime: &Handle, frames: &mut FrameWriter, frame: &[u8]) -> Result<()> {
     budget::block_on_uncharged(runtime, async { frames.write(Bytes::copy_from_slice(frame)).await })
-}
-
-/// A node that is shutting down drops its blocking tasks, and another node then finishes the job.
-fn uncompressed(error: JoinError) -> Failure {
-    let why = format!("could not write the answer: {error}");
-    if error.is_panic() { Failure::Permanent(why) } else { Failure::Transient(why) }
 }

@@ -97,6 +97,11 @@ pub fn decode(bytes: Bytes) -> Result<Page> {
     batch.filter(has_rising_hashes).map(Page::new).ok_or_else(|| damaged("it holds no batch with rising hashes"))
 }
 
+/// About how much memory an encoded page will take once it is decoded.
+pub fn decoded_bytes(bytes: &[u8]) -> Result<usize> {
+    open(bytes).map(|(header, _)| header.stream_bytes as usize)
+}
+
 /// Checks that an encoded page is undamaged, and returns its outline, without decoding it.
 pub(super) fn outline(bytes: &[u8]) -> Result<Outline> {
     open(bytes).map(|(header, _)| header.outline)

@@ -40,7 +40,7 @@ mod store;
 mod tests;
 
 pub use accounting::{Limits, Purpose, Usage};
-pub use codec::{decode, encode};
+pub use codec::{decode, decoded_bytes, encode};
 pub use merge::Combine;
 pub use refresh::{Addition, is_small_change};
 pub use run::{Run, RunWriter};

@@ -13,11 +13,12 @@ use firstlight_compute::{ProgramAnswer, ResultSpill, runs};
 use firstlight_model::api::Column;
 
 use super::output::{Destination, for_a_client, named};
+use super::parallel_merge::{Frame, SortedFrames, merge_in_parallel};
 use super::partial_result::CandidateRows;
 use super::top_k::TopK;
 use crate::error::Result;
-use crate::operators::sorter::{Keys, SortedBatches, Sorter, merge};
-use crate::operators::{Operator, RowLimit, Sink, local, page_of, rows_of};
+use crate::operators::sorter::{Keys, SortedBatches, Sorter};
+use crate::operators::{Operator, RowLimit, Sink, local, page_of};
 
 /// The most bytes that all partitions together send inline in their partial results. As JSON this grows severalfold.
 const INLINE_BYTES: usize = 2 << 20;
@@ -53,7 +54,10 @@ impl LargeResult {
     /// Collects one partition's rows from `produce`: inline if they are few, and otherwise as a sorted spill.
     pub(crate) fn collect_candidates(&self, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<CandidateRows> {
         let held_bytes = if self.top_k.is_limited() { TOP_K_BUFFER_BYTES } else { self.inline_bytes };
-        let (mut best, mut sorter) = (self.top_k.start(true), Sorter::new(self.keys(), &self.result_spill.run_store));
+        // Every thread of a node may be sorting a partition, and one run needs no merge.
+        let buffer_bytes = ResultSpill::round_bytes() / 2;
+        let mut sorter = Sorter::new(self.keys(), &self.result_spill.run_store).with_buffer(buffer_bytes);
+        let mut best = self.top_k.start(true);
         let (mut offered, mut has_spilled) = (0, false);
         produce(&mut |rows| {
             offered += rows.count;
@@ -91,7 +95,8 @@ impl LargeResult {
             return Ok(None);
         }
         let sources = candidate_sets.into_iter().map(|candidates| self.open(candidates)).collect::<Result<Vec<_>>>()?;
-        let rows = self.operators.iter().try_fold(merge(self.keys(), sources.into_iter()), pass)?;
+        let merged = merge_in_parallel(self.keys(), sources, ResultSpill::round_bytes());
+        let rows = self.operators.iter().try_fold(merged, pass)?;
         let mut count = 0;
         // With no output location, the merged rows go back to the result spill, and clients read them from there.
         let Some((output, format)) = destination else {
@@ -122,13 +127,13 @@ impl LargeResult {
     }
 
     /// Opens one partition's rows as a sorted input of the merge.
-    fn open(&self, candidates: &CandidateRows) -> Result<SortedBatches> {
+    fn open(&self, candidates: &CandidateRows) -> Result<SortedFrames> {
         Ok(match &candidates.spilled {
-            Some(key) => Box::new(self.result_spill.read(key)?.map(|frame| Ok(rows_of(&runs::decode(frame?)?)))),
+            Some(key) => Box::new(self.result_spill.read(key)?.map(|frame| Ok(Frame::Encoded(frame?)))),
             None => {
                 // Inline rows are not sorted yet.
                 let rows = candidates.rows()?.filter(|rows| rows.count > 0);
-                Box::new(rows.map(|rows| self.top_k.rank(&rows, true)).into_iter())
+                Box::new(rows.map(|rows| self.top_k.rank(&rows, true).map(Frame::Decoded)).into_iter())
             }
         })
     }

@@ -21,6 +21,7 @@ pub(crate) mod large_result;
 pub(crate) mod mapper;
 mod outer_aggregate;
 pub(crate) mod output;
+mod parallel_merge;
 pub(crate) mod partial_result;
 pub(crate) mod program;
 mod reducer;

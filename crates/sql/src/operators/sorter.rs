@@ -3,6 +3,7 @@
 //! Invariant: only one input buffer, or one batch of each run being merged, is in memory. The rest is in the node's run
 //! store.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
@@ -33,12 +34,25 @@ pub(crate) struct Sorter {
     store: RunStore,
     buffer: Vec<RowBatch>,
     buffer_bytes: usize,
+    buffer_bytes_max: usize,
     runs: Vec<Run>,
 }
 
 impl Sorter {
     pub(crate) fn new(keys: Keys, store: &RunStore) -> Sorter {
-        Sorter { keys, store: store.clone(), buffer: Vec::new(), buffer_bytes: 0, runs: Vec::new() }
+        Sorter {
+            keys,
+            store: store.clone(),
+            buffer: Vec::new(),
+            buffer_bytes: 0,
+            buffer_bytes_max: BUFFER_BYTES,
+            runs: Vec::new(),
+        }
+    }
+
+    /// Sorts so many `bytes` at a time, if that is more than usual.
+    pub(crate) fn with_buffer(self, bytes: usize) -> Sorter {
+        Sorter { buffer_bytes_max: bytes.max(BUFFER_BYTES), ..self }
     }
 
     /// Adds decoded rows.
@@ -46,7 +60,7 @@ impl Sorter {
         for piece in rows.pieces(BUFFER_BYTES / 4) {
             self.buffer_bytes += piece.bytes() + piece.count * size_of::<usize>();
             self.buffer.push(piece);
-            if self.buffer_bytes >= BUFFER_BYTES {
+            if self.buffer_bytes >= self.buffer_bytes_max {
                 self.spill_buffer()?;
             }
         }
@@ -67,7 +81,10 @@ impl Sorter {
 
     /// Reads all the rows in order. This may be called any number of times after [`Sorter::finish`].
     pub(crate) fn read(&self) -> SortedBatches {
-        merge(self.keys.clone(), self.runs.iter().map(batches_of))
+        match &self.runs[..] {
+            [only] => batches_of(only),
+            runs => merge(self.keys.clone(), runs.iter().map(batches_of)),
+        }
     }
 
     fn spill_buffer(&mut self) -> Result<()> {
@@ -95,8 +112,8 @@ fn batches_of(run: &Run) -> SortedBatches {
     Box::new(run.read(HashRange::ALL).map(|page| Ok(rows_of(&page?))))
 }
 
-/// Encodes each row's keys in Arrow's row format, which compares bytewise. Only rows from one `converter` are
-/// comparable.
+/// Encodes each row's keys in Arrow's row format, which compares bytewise. The bytes depend only on the keys' types and
+/// directions, so keeping the `converter` only saves making it again.
 pub(crate) fn encode(keys: &Keys, converter: &mut Option<RowConverter>, rows: &RowBatch) -> Result<row::Rows> {
     let field =
         |key: &SortColumn| SortField::new_with_options(key.values.data_type().clone(), key.options.unwrap_or_default());
@@ -125,21 +142,8 @@ struct SortedMerge {
 /// The current batch of one source, and how many of its rows have been output.
 struct Head {
     source: SortedBatches,
-    rows: RowBatch,
-    keys: row::Rows,
+    batch: KeyedBatch,
     taken: usize,
-}
-
-impl Head {
-    /// How many of the batch's rows are not after `bound`.
-    fn rows_through(&self, bound: row::Row) -> usize {
-        let (mut low, mut high) = (self.taken, self.rows.count);
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.keys.row(middle) <= bound { low = middle + 1 } else { high = middle }
-        }
-        low
-    }
 }
 
 impl SortedMerge {
@@ -147,29 +151,59 @@ impl SortedMerge {
     fn next_batch(&mut self) -> Result<Option<RowBatch>> {
         while let Some(mut source) = self.exhausted.pop() {
             if let Some(rows) = source.next().transpose()? {
-                let keys = encode(&self.keys, &mut self.converter, &rows)?;
-                self.heads.push(Head { source, rows, keys, taken: 0 });
+                let batch = KeyedBatch::new(&self.keys, &mut self.converter, rows)?;
+                self.heads.push(Head { source, batch, taken: 0 });
             }
         }
-        let heads = &self.heads;
-        let Some(bound) = heads.iter().map(|head| head.keys.row(head.rows.count - 1)).min() else { return Ok(None) };
-        let mut due = Vec::new();
-        for (at, head) in heads.iter().enumerate() {
-            due.extend((head.taken..head.rows_through(bound)).map(|row| ((at, row), head.keys.row(row).data())));
-        }
-        let order = sorted_indexes(due.len(), |index| due[index].1);
-        let places = Vec::from_iter(order.map(|index| due[index].0));
-        let pick = |part: fn(&RowBatch) -> &[ArrayRef]| {
-            let of_each =
-                |column: usize| heads.iter().map(|head| &*part(&head.rows)[column]).collect::<Vec<&dyn Array>>();
-            (0..part(&heads[0].rows).len())
-                .map(|column| interleave(&of_each(column), &places))
-                .collect::<Result<_, _>>()
-        };
-        let rows = RowBatch { columns: pick(|it| &it.columns)?, carried: pick(|it| &it.carried)?, count: places.len() };
+        let Some(bound) = self.heads.iter().map(|head| head.batch.last_key()).min() else { return Ok(None) };
+        let ends = Vec::from_iter(self.heads.iter().map(|head| head.batch.rows_through(bound, head.taken)));
+        let parts = self.heads.iter().zip(&ends).map(|(head, &end)| (&head.batch, head.taken..end));
+        let rows = merge_parts(&Vec::from_iter(parts))?;
 
-        places.iter().for_each(|&(at, _)| self.heads[at].taken += 1);
-        self.exhausted.extend(self.heads.extract_if(.., |head| head.taken == head.rows.count).map(|head| head.source));
+        self.heads.iter_mut().zip(ends).for_each(|(head, end)| head.taken = end);
+        let spent = self.heads.extract_if(.., |head| head.taken == head.batch.rows.count);
+        self.exhausted.extend(spent.map(|head| head.source));
         Ok(Some(rows))
     }
+}
+
+/// A sorted batch that is not empty, with its rows' encoded keys.
+pub(crate) struct KeyedBatch {
+    pub rows: RowBatch,
+    keys: row::Rows,
+}
+
+impl KeyedBatch {
+    pub(crate) fn new(keys: &Keys, converter: &mut Option<RowConverter>, rows: RowBatch) -> Result<KeyedBatch> {
+        Ok(KeyedBatch { keys: encode(keys, converter, &rows)?, rows })
+    }
+
+    pub(crate) fn last_key(&self) -> &[u8] {
+        self.keys.row(self.rows.count - 1).data()
+    }
+
+    /// How many of the rows are not after `bound`, given that the first `low` are not.
+    pub(crate) fn rows_through(&self, bound: &[u8], mut low: usize) -> usize {
+        let mut high = self.rows.count;
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.keys.row(middle).data() <= bound { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+}
+
+/// These rows of one or more batches, as one sorted batch.
+pub(crate) fn merge_parts(parts: &[(&KeyedBatch, Range<usize>)]) -> Result<RowBatch> {
+    let mut due = Vec::with_capacity(parts.iter().map(|(_, rows)| rows.len()).sum());
+    for (at, (batch, rows)) in parts.iter().enumerate() {
+        due.extend(rows.clone().map(|row| ((at, row), batch.keys.row(row).data())));
+    }
+    let order = sorted_indexes(due.len(), |index| due[index].1);
+    let places = Vec::from_iter(order.map(|index| due[index].0));
+    let pick = |part: fn(&RowBatch) -> &[ArrayRef]| {
+        let of_each = |column: usize| parts.iter().map(|it| &*part(&it.0.rows)[column]).collect::<Vec<&dyn Array>>();
+        (0..part(&parts[0].0.rows).len()).map(|column| interleave(&of_each(column), &places)).collect::<Result<_, _>>()
+    };
+    Ok(RowBatch { columns: pick(|it| &it.columns)?, carried: pick(|it| &it.carried)?, count: places.len() })
 }
