@@ -118,6 +118,8 @@ impl Default for RowBounds {
 pub struct ExpressionBounds {
     /// What the query uses the expression for.
     pub role: Role,
+    /// Whether the expression is the column itself, so that the bounds are its own.
+    pub is_column: bool,
     /// The column's lower bound in each zone of the table, or NULL if it is unknown.
     pub min: ArrayRef,
     /// The column's upper bound in each zone, or NULL.

@@ -16,6 +16,7 @@ use super::floats::{from_floats, round_to_bits, to_floats};
 use super::frame::SamplingFrame;
 use super::key_sample::{KeyDesign, may_be_one_key};
 use super::strata::{BlockTotals, Strata, StratumShare};
+use super::unread_keys::UnreadKeys;
 
 /// Stratifying takes a pass over the cut for each answer. Past this many blocks, one expansion factor is as good.
 const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;
@@ -30,7 +31,9 @@ pub struct CutSample<'a> {
     /// If this is a sample of rows, how many of its levels are wholly in the cut. It then has no strata.
     pub(super) whole_levels: Option<Level>,
     /// Whether all its levels are whole, and the table's own blocks [retire](super::row_sample) their sampled rows.
-    pub(super) is_narrowing: bool,
+    pub is_narrowing: bool,
+    /// Present if the estimate is narrowing, and the index may show that a group has been read to its end.
+    pub(super) unread_keys: Option<UnreadKeys<'a>>,
     /// Present if those levels hold whole keys.
     pub(super) keys: Option<&'a KeyDesign>,
     /// The range of each call's argument in the rows that are scaled up.
@@ -68,6 +71,8 @@ pub(super) struct MeasureTotals {
     pub(super) unscaled: Vec<Vec<f64>>,
     /// The estimated totals over the whole scan, divided by that factor.
     pub(super) weighted: Vec<Vec<f64>>,
+    /// By group, whether all its sampled rows have been retired, so that its estimates are its values so far.
+    pub(super) is_all_retired: Vec<bool>,
 }
 
 impl Estimator {
@@ -97,9 +102,12 @@ impl<'a> CutSample<'a> {
             None => whole,
         };
         let frame = |weight| BlockTotals { blocks: 1, weight, ..BlockTotals::default() };
+        let is_narrowing = rows.narrows_after(whole_levels);
+        let unread_keys = || UnreadKeys::new(&estimator.scan, &coverage.cut, &estimator.statistics.expressions);
         CutSample {
             whole_levels: Some(whole_levels),
-            is_narrowing: rows.narrows_after(whole_levels),
+            is_narrowing,
+            unread_keys: is_narrowing.then(unread_keys).flatten(),
             keys: estimator.keys.as_ref(),
             ranges: Some(estimator.row_ranges(rows)),
             row_bounds: estimator.statistics.rows,
@@ -172,6 +180,7 @@ impl<'a> CutSample<'a> {
         CutSample {
             whole_levels: None,
             is_narrowing: false,
+            unread_keys: None,
             keys: None,
             ranges: Some(&population.ranges),
             row_bounds: estimator.statistics.rows,
@@ -196,7 +205,8 @@ impl<'a> CutSample<'a> {
         let (keys, mut values) = aggregation.evaluate(page)?;
         self.estimate_percentiles(aggregation, page, &mut values)?;
         let frames = self.frames(&keys, page.rows())?;
-        let weighted = self.is_reweighted().then(|| self.totals(aggregation, page, &frames).weighted);
+        let totals = self.is_reweighted().then(|| self.totals(aggregation, page, &frames));
+        let (weighted, is_all_retired) = totals.map(|totals| (totals.weighted, totals.is_all_retired)).unzip();
         let census = self.census(aggregation, page);
         let rows_read = if self.has_census { aggregation.totals(page).swap_remove(0) } else { Vec::new() };
         // While some take-all blocks are unread, they are assumed to be like the sampled ones.
@@ -206,6 +216,7 @@ impl<'a> CutSample<'a> {
             let so_far = to_floats(value)?;
             let estimates = frames.iter().enumerate().map(|(row, frame)| {
                 let scale = match census.get(row).zip(weighted.as_ref()) {
+                    _ if is_all_retired.as_ref().is_some_and(|it| it[row]) => return so_far.value(row),
                     Some((group, _)) if group.rows == rows_read[row] => return so_far.value(row),
                     Some((group, _)) if formula == (Formula::Count { count: 0 }) => return group.rows,
                     _ if !formula.is_total() => 1.0,
@@ -239,7 +250,9 @@ impl<'a> CutSample<'a> {
             _ => true,
         };
         let zeros = vec![vec![0.0; page.rows()]; aggregation.measures().len()];
-        let mut totals = MeasureTotals { sampled: zeros.clone(), unscaled: zeros.clone(), weighted: zeros };
+        let is_all_retired = vec![false; page.rows()];
+        let mut totals =
+            MeasureTotals { sampled: zeros.clone(), unscaled: zeros.clone(), weighted: zeros, is_all_retired };
         let so_far = if self.has_whole_level() && !self.is_narrowing { Vec::new() } else { aggregation.totals(page) };
         // By measure, one group's totals over the whole levels, the retired rows, and the rows that were read whole.
         let mut observed = vec![[0.0; 3]; aggregation.measures().len()];
@@ -255,6 +268,9 @@ impl<'a> CutSample<'a> {
                 observed.iter_mut().zip(observation.measures).for_each(|(sums, amount)| sums[kind] += amount);
             }
             let (scale, is_scaled) = (frame.scale(), is_scaled(row));
+            // Measure 0 counts rows.
+            let has_active_rows = observed.first().is_some_and(|rows| rows[0] > rows[1]);
+            totals.is_all_retired[row] = self.is_narrowing && is_scaled && !has_active_rows;
             for (measure, &[in_levels, retired, read_whole]) in observed.iter().enumerate() {
                 let sampled = match self.has_whole_level() {
                     true if is_scaled => in_levels,
@@ -264,8 +280,8 @@ impl<'a> CutSample<'a> {
                 totals.sampled[measure][row] = sampled;
                 totals.unscaled[measure][row] = read_whole / scale;
                 totals.weighted[measure][row] = if self.is_narrowing && is_scaled {
-                    // Measure 0 counts rows. With none active, all that is left of a sum is its rounding.
-                    let active = if observed[0][0] > observed[0][1] { sampled - retired } else { 0.0 };
+                    // With no active row, all that is left of a sum is its rounding.
+                    let active = if has_active_rows { sampled - retired } else { 0.0 };
                     active + (so_far[measure][row] - active) / scale
                 } else {
                     sampled + read_whole / scale

@@ -69,7 +69,12 @@ impl CutSample<'_> {
             Some(_) => page.clone(),
             None => aggregation.retain_observations(page, is_sampled)?,
         };
-        let groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
+        let mut groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
+        if let (Ok(groups), Some(unread)) = (&mut groups, &self.unread_keys)
+            && groups.is_all_retired.contains(&true)
+        {
+            groups.is_ruled_out = unread.rules_out(&keys)?;
+        }
         let (rows, percentiles) = (page.rows(), self.percentiles(aggregation, page)?);
         let shown =
             ShownRows { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows, groups, percentiles };
@@ -116,7 +121,7 @@ impl CutSample<'_> {
             return Ok(Err(Reason::ExtremeBlocks));
         }
         let frames = self.frames(keys, page.rows())?;
-        let MeasureTotals { weighted: totals, sampled: sampled_totals, unscaled: unscaled_totals } =
+        let MeasureTotals { weighted: totals, sampled: sampled_totals, unscaled: unscaled_totals, is_all_retired } =
             self.totals(aggregation, page, &frames);
         let moments_of = |row: usize, levels| aggregation.moments().sum(observations.of(row), levels);
         let moments =
@@ -144,6 +149,8 @@ impl CutSample<'_> {
             moments,
             active,
             census: self.census(aggregation, page),
+            is_all_retired,
+            is_ruled_out: Vec::new(),
         }))
     }
 }

@@ -50,6 +50,11 @@ impl KeyDesign {
         self.inner_groups.is_some() || !self.key_counts.is_empty()
     }
 
+    /// Whether the inner groups are only distinct values, so that each is complete once any of its rows has been read.
+    pub fn has_distinct_inner_groups(&self) -> bool {
+        self.inner_groups.is_some_and(|inner| !inner.have_aggregates)
+    }
+
     /// Whether the query's totals may be scaled up from keys of which only some rows have been read.
     pub(super) fn may_scale_partial_keys(&self) -> bool {
         !self.is_grouped_by_key && !self.counts_keys()

@@ -36,7 +36,7 @@
 //! | Samples of keys | Allowances for heavy hitters | `key_sample`, `large_keys` |
 //! | Percentiles from rows | Woodruff's intervals | `percentiles` |
 //! | Minima and maxima | The index's bounds | `extremes` |
-//! | What the sample missed | The rule of three, at true bounds | `unseen`, `outlying_keys` |
+//! | What the sample missed | The rule of three, at true bounds | `unseen`, `unread_keys`, `outlying_keys` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
 //! | Values of several groups | Balanced replication of the margins | `replicates` |
 //! | When to stop | A grade for each row, and limits for the hidden ones | `precision`, `limits` |
@@ -73,6 +73,7 @@ mod take_all;
 #[cfg(test)]
 mod tests;
 mod trials;
+mod unread_keys;
 mod unseen;
 
 pub use self::block_statistics::{ArgumentBounds, BlockStatistics, ExpressionBounds, Role, RowBounds, ValueRange};

@@ -42,6 +42,10 @@ pub(super) struct Groups<'a> {
     pub(super) active: Vec<Moments<'a>>,
     /// What a [census](super::census) says of each group. It is empty without one.
     pub(super) census: Vec<GroupCensus>,
+    /// Whether each group has no active row.
+    pub(super) is_all_retired: Vec<bool>,
+    /// Whether [no unread block](super::unread_keys) can hold each group. It may be empty.
+    pub(super) is_ruled_out: Vec<bool>,
 }
 
 impl Groups<'_> {
@@ -53,6 +57,11 @@ impl Groups<'_> {
     /// Whether all of a group's rows are known to have been read.
     pub(super) fn is_complete(&self, row: usize) -> bool {
         self.frames[row].is_complete || self.census.get(row).is_some_and(|it| it.rows == self.totals_so_far[0][row])
+    }
+
+    /// Whether the index and the sample agree that a group has no unread row.
+    pub(super) fn has_no_unseen_row(&self, row: usize) -> bool {
+        self.is_ruled_out.get(row) == Some(&true) && self.is_all_retired[row]
     }
 
     /// The share of a group's sampled rows that have not been retired.

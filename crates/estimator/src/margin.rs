@@ -147,7 +147,10 @@ pub(super) fn margins(
             margins.push(Margin::along(component.slopes.iter().copied(), down + bias.0, up + bias.1));
             let alone = (0..estimates.len()).map(|other| f64::from(other == place));
             let (at_bounds, typical) = (estimate.room_for_unseen(row), estimate.unseen_rows(row));
-            let rooms = [at_bounds.0.max(typical.0), at_bounds.1.max(typical.1)];
+            let rooms = match groups.has_no_unseen_row(row) {
+                true => [0.0; 2],
+                false => [at_bounds.0.max(typical.0), at_bounds.1.max(typical.1)],
+            };
             let [down, up] = rooms.map(|room| room.hypot(estimate.rounding(row)));
             margins.push(Margin::along(alone, down, up));
         }

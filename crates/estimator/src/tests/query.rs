@@ -166,6 +166,7 @@ impl TestQuery {
             Arc::new(bounds.collect::<Int64Array>())
         };
         statistics.extend(self.has_key_bounds.then(|| ExpressionBounds {
+            is_column: true,
             zones: Default::default(),
             role: Role::Key(0),
             min: keys(i64::min),
@@ -234,6 +235,7 @@ impl Evaluated {
 pub fn day_bounds(min: ArrayRef, max: ArrayRef) -> ExpressionBounds {
     let day = |times: &ArrayRef| div(&cast(times, &DataType::Int64).unwrap(), &Int64Array::new_scalar(DAY_SECONDS));
     ExpressionBounds {
+        is_column: false,
         role: Role::Key(1),
         min,
         max,

@@ -147,7 +147,14 @@ fn shape_and_bounds(path: &ScanPath, role: Role, expr: Expr) -> Option<(Expr, Ex
         let evaluate = Box::new(|values: &ArrayRef| Ok(values.clone()));
         return Some((
             col("x"),
-            ExpressionBounds { role, min: values.clone(), max: values, zones: path.table.zones().clone(), evaluate },
+            ExpressionBounds {
+                role,
+                is_column: true,
+                min: values.clone(),
+                max: values,
+                zones: path.table.zones().clone(),
+                evaluate,
+            },
         ));
     }
     let bounds = bounds_of(path, None, role, &expr)?;
@@ -188,5 +195,6 @@ fn bounds_of(path: &ScanPath, sample: Option<&Sample>, role: Role, expr: &Expr) 
         columns[place] = values.clone();
         Ok(expression.evaluate(&RowBatch::new(columns, values.len())).map_err(Error::from)?)
     };
-    Some(ExpressionBounds { role, min, max, zones: path.table.zones().clone(), evaluate: Box::new(evaluate) })
+    let (is_column, zones) = (expr.try_as_col().is_some(), path.table.zones().clone());
+    Some(ExpressionBounds { role, is_column, min, max, zones, evaluate: Box::new(evaluate) })
 }
