@@ -12,6 +12,7 @@ from support.cluster import Cluster
 from support.events import estimates, final
 from support.oracle import Oracle
 from support.pause_points import between_cuts
+from support.promises import check_job
 from support.seeded_jobs import widths
 from support.tables import Tables
 from support.workload import Query
@@ -73,6 +74,45 @@ def test_intervals_narrow_with_the_unread_share_and_pass_the_gate(cluster, table
     assert 0.9 < median(against_theory) < 1.35
 
 
+def test_a_lone_distinct_count_narrows_and_passes_the_gate(cluster, tmp_path):
+    """A large table's distinct count is run as these two aggregates. The keys are scattered over the blocks."""
+    rows = data.select("SELECT floor(pow(40000, unit(i, 0)))::INT AS id, id % 12 AS k FROM range(120000) r(i)")
+    tables = {"t": data.write_parquet_folder(tmp_path, rows, 2000)}
+    sql = f"SELECT k, count(id) AS n FROM (SELECT DISTINCT k, id FROM t) GROUP BY k {between_cuts(4)}"
+    oracle, gates, narrowed = Oracle(tables, threads=2), defaultdict(Gate), []
+    truth = Truth(Query("distinct", "estimate", ("k",), sql), oracle)
+    for seed in range(GATE_RUNS):
+        cluster.add_table("t", tables["t"].path, sample="1/16", sample_seed=seed, sample_by="id")
+        cluster.run("table", "wait", "t")
+        events = cluster.api.run(sql, seed=seed, every="10ms")
+        assert not check_job(events, sql, oracle).problems
+        first, *later = (it for it in estimates(events) if it["coverage"] > 0.1)
+        for estimate in later:
+            gates[int(2 * estimate["coverage"])].add(truth, estimate)
+            if estimate["coverage"] > 0.6:
+                narrowed.append(widths(estimate)[0, "n"] / widths(first)[0, "n"])
+    assert not check_job(cluster.api.run(sql, every="10ms", receipt=True), sql, oracle).problems
+    print(*gates.values(), f"late widths against the first: {median(narrowed):.2f}", sep="\n")
+    assert all(gate.honest for gate in gates.values())
+    assert median(narrowed) < 0.8
+
+
+def test_a_group_that_no_unread_block_can_hold_has_no_room_left(cluster, tmp_path):
+    """Each key has two blocks. One stray row of key 0, which few samples have, lies far from those."""
+    rows = data.select("SELECT if(i = 199999, 0, i // 4000) AS k, unit(i, 0) AS x, i % 9 AS y FROM range(200000) r(i)")
+    table, most_settled = data.write_parquet_folder(tmp_path, rows, 2000), 0
+    cluster.add_sampled_table("t", table, "1/16")
+    sql = f"""SELECT k, count(*) AS n, avg(x) AS mean, sum(x) / sum(y) AS ratio, stddev(x) AS spread,
+        covar_samp(x, y) AS covariance, corr(x, y) AS r FROM t GROUP BY k {between_cuts(10)}"""
+    truth = Truth(Query("settled", "estimate", ("k",), sql), Oracle({"t": table}, threads=2))
+    for seed in range(5):
+        for estimate in (it for it in estimates(cluster.api.run(sql, every="10ms", seed=seed)) if it["coverage"] > 0.1):
+            settled = {key for (key, name), width in widths(estimate).items() if name == "n" and width <= 2}
+            assert not [cell for cell, miss in truth.misses_by_cell(estimate) if cell[0][0] in settled and miss > 1]
+            most_settled = max(most_settled, len(settled))
+    assert most_settled > 10
+
+
 def test_blocks_so_small_that_the_sample_takes_them_whole_do_not_bias_the_last_estimates(cluster, tmp_path):
     table = data.write_parquet_folder(tmp_path, data.select("SELECT i % 7 AS v FROM range(3000) r(i)"), 1)
     cluster.add_sampled_table("t", table, "1/4")
@@ -95,6 +135,9 @@ def test_a_job_takes_the_levels_that_its_question_needs_and_keeps_the_lowest(clu
     assert share_taken(easy, until_error="5%") == pytest.approx(1 / 2, rel=0.05)
     assert share_taken("SELECT k, sum(k) FROM t WHERE stripe % 8 = 0 GROUP BY 1") == pytest.approx(1 / 2, rel=0.05)
     assert share_taken("SELECT sum(stripe) FROM t WHERE k % 500 = 7") == pytest.approx(1 / 2, rel=0.05)
+    # One group's values lie close together, and its room for unseen rows reaches to the other's.
+    narrow = "SELECT k < 450, stddev(if(k < 450, k, 500 + k % 2)) FROM t GROUP BY 1"
+    assert share_taken(narrow) == pytest.approx(1 / 2, rel=0.05)
     # This needs an eighth of the table's blocks, and every block of each level that it takes.
     assert 0 < share_taken("SELECT k, sum(k) FROM t WHERE stripe = 3 GROUP BY 1") < 1 / 8
 

@@ -9,14 +9,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Float64Array};
+use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array};
+use arrow::datatypes::Int64Type;
 use firstlight_model::BlockId;
 
 use super::Aggregation;
 use super::arrays::list_of;
 use super::moments::{READ_WHOLE, RETIRED, is_of_single_rows, replicate_number, replicate_of};
-use super::state::State;
 use super::state::values::Lists;
+use super::state::{Selection, State};
 use crate::error::Result;
 use crate::page::Page;
 
@@ -25,6 +26,25 @@ impl Aggregation {
     pub fn with_key_counts(mut self, calls: &[usize]) -> Aggregation {
         calls.iter().for_each(|&call| self.layout.measure_distinct(call));
         Aggregation::assemble(self.keys, self.layout, self.observable || !calls.is_empty())
+    }
+
+    /// Lets an aggregate with no calls tell which of its groups are retired. Each then counts the
+    /// table's own blocks that have shown it. Each chunk's page must be [marked](Self::marked).
+    pub fn with_retired_groups(mut self) -> Aggregation {
+        self.layout.states.push(State::Count(Selection::default()));
+        Aggregation::assemble(self.keys, self.layout, false)
+    }
+
+    /// The same page of one chunk of such an aggregate, given whether that chunk `retires` its groups.
+    pub fn marked(&self, page: &Page, retires: bool) -> Result<Page> {
+        let mut columns = page.batch().columns().to_vec();
+        columns[1 + self.keys.len()] = Arc::new(Int64Array::from_value(retires.into(), page.rows()));
+        self.page(columns)
+    }
+
+    /// For each group of such an aggregate, how many chunks have retired it.
+    pub fn retirements<'a>(&self, page: &'a Page) -> &'a [i64] {
+        self.states(page)[0].as_primitive::<Int64Type>().values()
     }
 
     /// The same page of an aggregate by the key, with the observations of only the groups whose rows were drawn singly.

@@ -3,6 +3,7 @@
 //! Invariant: a chunk's page depends only on the plan and the block, so a retried map task produces the same bytes.
 
 use arrow::array::{AsArray, RecordBatch};
+use firstlight_compute::aggregate::Observe;
 use firstlight_compute::{Fetch, MapOutput, Page};
 use firstlight_estimator::CensusDesign;
 use firstlight_model::{BlockId, Chunk, Plan};
@@ -27,6 +28,8 @@ pub(crate) struct Mapper {
     pub grouping: Grouping,
     /// Whether this is an inner aggregate by the sample's key, in which only heavy hitters' groups are estimated.
     is_nested: bool,
+    /// Whether that inner aggregate has no calls, and records which of its groups are retired.
+    retires_groups: bool,
     /// Whether the query counts the sample's keys, in which case reducers make most of the observations.
     counts_keys: bool,
     census: Option<CensusTaker>,
@@ -35,7 +38,9 @@ pub(crate) struct Mapper {
 impl Mapper {
     pub(crate) fn new(split: &PlanSplit, plan: &Plan) -> Result<Mapper> {
         let keys = KeyUse::of(split).filter(|_| plan.scan.has_sample()).map(|it| it.design).unwrap_or_default();
+        let retires_groups = plan.planner.retires && keys.has_distinct_inner_groups();
         let (grouping, limit) = match &split.grouping {
+            Some(node) if retires_groups => (Grouping::new(node, true)?.with_retired_groups(), None),
             Some(node) => {
                 let grouping = Grouping::new(node, plan.is_observed())?;
                 (grouping.with_key_counts(&keys.key_counts).with_joint_calls(&split.joint_calls()), None)
@@ -47,6 +52,7 @@ impl Mapper {
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
         let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?
             .with_key_filters(pipeline.key_filters(Vec::new()), &split.path)
+            .repeating_sampled_rows(retires_groups)
             .assigning_units(needs_replicates(&grouping, pipeline.may_repeat_rows()));
         let census = CensusTaker::new(split, plan, &grouping.aggregation, &reader)?;
         Ok(Mapper {
@@ -55,6 +61,7 @@ impl Mapper {
             limit,
             grouping,
             is_nested: keys.inner_groups.is_some(),
+            retires_groups,
             counts_keys: keys.counts_keys(),
             census,
         })
@@ -91,7 +98,9 @@ impl Mapper {
                 sink,
             )
         })?;
-        if self.is_nested {
+        if self.retires_groups {
+            page = aggregation.marked(&page, !matches!(observe, Some(Observe::Level(_))))?;
+        } else if self.is_nested {
             // The groups of whole keys are not scaled up, and their observations would double the state.
             page = self.grouping.aggregation.retain_single_rows(&page)?;
         }

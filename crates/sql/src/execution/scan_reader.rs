@@ -1,7 +1,8 @@
 //! Reads the blocks of a job's scan, whether they are the table's own or its kept sample's. The mappers of single-stage
 //! and multi-stage queries both read through this.
 //!
-//! Invariant: over all the scan's blocks, each row of the table that passes the scan filter is given exactly once.
+//! Invariant: over all the scan's blocks, each row of the table that passes the scan filter is given exactly once,
+//! unless the caller [asks for repeats](ScanReader::repeating_sampled_rows).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,6 +31,8 @@ pub(crate) struct ScanReader {
     /// Chunks of a lower rank than this also record their own block's contribution, for the estimator's variances.
     observed_ranks: u32,
     retires: bool,
+    /// Whether the table's own blocks also give the rows that the sample has.
+    repeats_sampled_rows: bool,
 }
 
 impl ScanReader {
@@ -51,6 +54,7 @@ impl ScanReader {
             sample_len: plan.scan.sample_len(),
             observed_ranks: firstlight_estimator::ranks_to_observe(plan),
             retires: plan.planner.retires,
+            repeats_sampled_rows: false,
         })
     }
 
@@ -58,6 +62,11 @@ impl ScanReader {
     pub(crate) fn assigning_units(mut self, is_needed: bool) -> ScanReader {
         self.sample.iter_mut().for_each(|sample| sample.assigns_units |= is_needed);
         self
+    }
+
+    /// Has the table's own blocks give their sampled rows a second time, if that `is_harmless`, as it is to a set of values.
+    pub(crate) fn repeating_sampled_rows(self, is_harmless: bool) -> ScanReader {
+        ScanReader { repeats_sampled_rows: is_harmless, ..self }
     }
 
     /// Drops from the table's own blocks the rows that later joins would.
@@ -103,8 +112,9 @@ impl ScanReader {
         }
         let filter = self.scan_filter.for_block(block);
         let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
-        let mut unsampled = self.sample.as_ref().map(|sample| sample.unsampled_rows(block)).transpose()?;
-        let retiring = self.sample.as_ref().filter(|_| self.retires);
+        let sample = self.sample.as_ref().filter(|_| !self.repeats_sampled_rows);
+        let mut unsampled = sample.map(|sample| sample.unsampled_rows(block)).transpose()?;
+        let retiring = sample.filter(|_| self.retires);
         let mut drawn = retiring.map(|sample| sample.drawn_rows(block)).transpose()?;
         while let Some(batch) = batches.next_packed() {
             let batch = batch?;

@@ -4,6 +4,9 @@
 //! own blocks. A key's level follows from its value, so a reducer can tell them from the keys of the whole levels, which
 //! are complete, and are a random sample. Only those are scaled.
 //!
+//! An inner group that has no aggregates is complete as soon as it is seen. So if the plan retires those, the groups that
+//! the table's blocks have shown count exactly, and only the other sampled ones are scaled.
+//!
 //! ```text
 //! reduce   inner groups -> whole, heavy or partial -> HAVING, projections, joins -> the outer aggregate's state
 //! finish   the partitions' outer state, merged -> an estimate, just as if the inner groups were sampled rows
@@ -12,7 +15,7 @@
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
 use arrow::compute::filter_record_batch;
 use bytes::Bytes;
-use firstlight_compute::aggregate::{READ_WHOLE, replicate_number};
+use firstlight_compute::aggregate::{READ_WHOLE, RETIRED, level_number, replicate_number};
 use firstlight_compute::{Changes, Coverage, EarlyResult, Page, Pages, ProgramAnswer};
 use firstlight_estimator::{BlockStatistics, Estimator, KeyDesign};
 use firstlight_model::api::Column;
@@ -34,6 +37,7 @@ use crate::operators::{Grouping, Pipeline, RowBatch};
 pub(super) struct WholeKeys {
     design: SampleDesign,
     scan: Scan,
+    retires: bool,
     /// Absent if the query has one aggregate, with distinct counts of the key.
     nested: Option<InnerGroups>,
 }
@@ -68,7 +72,12 @@ impl WholeKeys {
         };
         let nested =
             nested.map(|nested| InnerGroups::new(split, nested, &design, plan, columns, copies)).transpose()?;
-        Ok(Some(WholeKeys { design: sample.design().clone(), scan: plan.scan.clone(), nested }))
+        Ok(Some(WholeKeys {
+            design: sample.design().clone(),
+            scan: plan.scan.clone(),
+            retires: plan.planner.retires,
+            nested,
+        }))
     }
 
     /// Like [`AnswerBuilder::reduce_early`]. `answers` and `grouping` are those of the exact answer.
@@ -92,7 +101,8 @@ impl WholeKeys {
         let holdings = |keys: &ArrayRef| holdings(&self.design, keys, levels);
         let mut heavy = Vec::new();
         let outcome = nested.reduce(grouping, state, coverage, holdings, &mut heavy);
-        let watched = outcome.is_ok().then_some(heavy).filter(|_| nested.outer.can_follow());
+        // Retiring a key changes what is observed of it, and observations cannot be taken back.
+        let watched = outcome.is_ok().then_some(heavy).filter(|_| nested.outer.can_follow() && !self.retires);
         Ok(EarlyResult { bytes: nested.outer.encode(outcome, coverage)?, coverage: coverage.clone(), watched })
     }
 
@@ -143,6 +153,18 @@ pub(super) fn holdings(design: &SampleDesign, keys: &ArrayRef, levels: Level) ->
         Some(_) => Holding::Nothing,
     };
     Ok(design.ranks_of_keys(keys)?.into_iter().map(holding).collect())
+}
+
+/// The sampled ones of a page's inner `groups` that a block has shown, each carrying its random group of retired keys.
+fn retired(groups: &RowBatch, holdings: &[Holding], retirements: &[i64]) -> Result<RowBatch> {
+    let units = holdings.iter().enumerate().filter_map(|(row, holding)| match holding {
+        Holding::Whole(unit) if retirements[row] > 0 => {
+            Some((row as u32, unit - level_number(0) + level_number(RETIRED)))
+        }
+        _ => None,
+    });
+    let (rows, units): (Vec<_>, Vec<_>) = units.unzip();
+    Ok(carrying(groups.take(&rows.into())?, units.into()))
 }
 
 impl InnerGroups {
@@ -198,8 +220,15 @@ impl InnerGroups {
             let scaled = RowBatch::new([keys, values].concat(), heavy.rows());
             self.fold(&mut pages.heavy, as_read_whole(scaled))?;
 
+            let mut is_partial = mask(|it| !matches!(it, Holding::Whole(_)));
+            if sample.is_narrowing {
+                self.fold(&mut pages.whole, retired(&groups, &holdings, inner.aggregation.retirements(&page))?)?;
+                let unsampled = groups.filter(&mask(|it| *it == Holding::Nothing))?;
+                self.pipeline.run(unsampled, &mut |rows| self.outer.grouping.fold(&mut pages.whole, &rows))?;
+                is_partial = mask(|it| *it == Holding::Heavy);
+            }
             if self.outer.needs_partial_keys() {
-                let partial = groups.filter(&mask(|it| !matches!(it, Holding::Whole(_))))?;
+                let partial = groups.filter(&is_partial)?;
                 self.pipeline.run(partial, &mut |rows| self.outer.grouping.fold(&mut pages.partial, &rows))?;
             }
         }

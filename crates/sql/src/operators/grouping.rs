@@ -110,6 +110,11 @@ impl Grouping {
         Grouping { aggregation: self.aggregation.with_key_counts(calls), ..self }
     }
 
+    /// See [`Aggregation::with_retired_groups`].
+    pub(crate) fn with_retired_groups(self) -> Grouping {
+        Grouping { aggregation: self.aggregation.with_retired_groups(), ..self }
+    }
+
     /// How many groups each input row is added to.
     pub(crate) fn sets(&self) -> usize {
         if let Mode::Sets { sets, .. } = &self.mode { sets.len() } else { 1 }

@@ -3,8 +3,10 @@
 //!
 //! Invariant: the depth decides only how soon intervals narrow, and never whether they hold.
 
+use std::f64::consts::SQRT_2;
+
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::{Aggregation, Formula};
+use firstlight_compute::aggregate::{Aggregation, Formula, Moments};
 use firstlight_estimator::{MIN_GROUP_SHARE, MIN_ROWS_FOR_ALL_GROUPS};
 
 /// The share of the table's rows that a job takes if nothing says how many it needs.
@@ -16,6 +18,14 @@ const ROWS_MIN: f64 = 3e6;
 const ROWS_FOR_A_GROUP: f64 = 2200.0;
 /// A sum needs more. This many times as many are assumed if its variance is not known, and no more than that if it is.
 const RELATIVE_VARIANCE_MAX: f64 = 8.0;
+
+/// The room for unseen rows is at the bounds of all the groups. So a variance needs about this many times a count's rows,
+/// for each time that it goes into the variance of them all.
+const ROWS_FOR_A_NARROW_GROUP: f64 = 2.0;
+/// Fewer rows of a group say too little of its variance.
+const ROWS_FOR_A_VARIANCE: f64 = 20.0;
+/// In a scan of more rows, a job that falls just short of its levels would read many millions more.
+const LONG_SCAN_ROWS: u64 = 64 << 20;
 
 /// With this many groups, the moments that each level records for each group cost several times the state itself.
 const MANY_GROUPS: f64 = (1 << 18) as f64;
@@ -40,7 +50,26 @@ pub(super) fn relative_variance(aggregation: &Aggregation, page: &Page) -> f64 {
         | Formula::Variance { squares: measure, .. } => of_total(measure),
         Formula::Paired(_) => RELATIVE_VARIANCE_MAX,
     };
-    aggregation.formulas().iter().flatten().map(|it| of_call(it).min(RELATIVE_VARIANCE_MAX)).fold(1.0, f64::max)
+    let formulas = aggregation.formulas().iter().flatten();
+    formulas.map(|it| of_call(it).min(RELATIVE_VARIANCE_MAX).max(of_narrowest_group(it, &groups))).fold(1.0, f64::max)
+}
+
+/// The same for a variance, in the group whose values lie closest together.
+fn of_narrowest_group(formula: &Formula, groups: &[Moments<'_>]) -> f64 {
+    let &Formula::Variance { count, sum, squares, .. } = formula else { return 0.0 };
+    let variance = |groups: &[Moments<'_>]| {
+        let [count, sum, squares] =
+            [count, sum, squares].map(|it| groups.iter().map(|group| group.total(it)).sum::<f64>());
+        Some(squares / count - (sum / count).powi(2)).filter(|&it| count >= ROWS_FOR_A_VARIANCE && it > 0.0)
+    };
+    let least = groups.chunks(1).filter_map(variance).reduce(f64::min);
+    variance(groups).zip(least).map_or(0.0, |(of_all, least)| ROWS_FOR_A_NARROW_GROUP * of_all / least)
+}
+
+/// The share to ask for, if `needed` is the forecast for a scan of so many rows. The nearest level is taken, so a long
+/// scan asks for half a level more.
+pub(super) fn with_slack(needed: f64, scanned_rows: u64) -> f64 {
+    if scanned_rows > LONG_SCAN_ROWS { needed * SQRT_2 } else { needed }
 }
 
 /// How many qualifying rows a usable estimate needs, given the sizes of the groups among some random ones.

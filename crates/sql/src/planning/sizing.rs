@@ -8,7 +8,7 @@ use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Request;
 use firstlight_model::{BlockId, BlockSet, Plan, PlannerFlags, Scan, SqlEdition, StageGraph, Work};
 
-use super::depth::share_to_take;
+use super::depth::{share_to_take, with_slack};
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
 use super::lookup::listed_blocks;
@@ -49,6 +49,8 @@ const LOOKUP_ONE_IN: u64 = 8;
 /// A block that is wholly in the sample has no chunk, so its rows are never retired, and stay scaled up to the end. The
 /// room for unseen rows covers so many.
 const UNRETIRED_ROWS_MAX: u64 = 3;
+/// Each refresh that narrows passes over all the distinct values. With more, that doubles the cost of the exact answer.
+const RETIRED_GROUPS_MAX: f64 = 4e6;
 /// A larger block is wholly in the sample only if its rows are extreme, and those are not scaled.
 const WHOLLY_DRAWN_ROWS_MAX: u64 = 32;
 
@@ -103,10 +105,14 @@ pub(super) fn by_forecast(
     if let Some(key_use) = KeyUse::of(&split).filter(|it| it.design.counts_keys() && !options.blocking)
         && let Some(mut sampled) = starting_with_sample(&plan, request, &split.path, 1.0)
     {
-        // Blocks split keys, so they retire no inner group. A block that is wholly in the sample could retire nothing.
-        sampled.planner.retires = key_use.nested.is_none()
-            && forecast.affordable_share(&split) >= 1.0
-            && unretired_blocks(&split.path, &plan.scan, &sampled.scan).is_empty();
+        let can_retire = match key_use.nested {
+            None => forecast.affordable_share(&split) >= 1.0,
+            // Blocks split keys, so they retire no inner aggregate. A receipt could not tell which rows they have repeated.
+            Some(_) if options.receipt || !key_use.design.has_distinct_inner_groups() => false,
+            Some(_) => options.until_error.is_some() || forecast.groups() <= RETIRED_GROUPS_MAX,
+        };
+        // A block that is wholly in the sample could retire nothing.
+        sampled.planner.retires = can_retire && unretired_blocks(&split.path, &plan.scan, &sampled.scan).is_empty();
         return Ok(sampled);
     }
     let can_replicate = forecast.groups() <= REPLICATED_GROUPS_MAX as f64;
@@ -142,7 +148,10 @@ pub(crate) fn with_estimates(
     // A job that is to stop early has no exact answer to delay.
     let (affordable, needed) = match request.options.until_error {
         Some(_) => (1.0, 1.0),
-        None => (forecast.affordable_share(split), share_to_take(forecast.needed_share, split.path.table_rows())),
+        None => (
+            forecast.affordable_share(split),
+            share_to_take(forecast.needed_share.map(|share| with_slack(share, plan.weight)), split.path.table_rows()),
+        ),
     };
     // A block of the sample that cannot be read is left for the job to report.
     let order = |scan: Scan| match request.options.neediest_first {
