@@ -6,7 +6,7 @@ from pathlib import Path
 from support import data
 from support.accuracy import Truth, first_with_intervals
 from support.cluster import Cluster
-from support.events import final
+from support.events import estimates, final
 from support.oracle import Oracle
 from support.pause_points import between_cuts
 from support.tables import Table
@@ -49,6 +49,14 @@ def assert_estimated(cluster: Cluster, table: Table, queries: dict[str, str | No
         assert max(Truth(Query("", "estimate", ("k",), sql), oracle).misses(first)) < 3, sql
 
 
+def assert_small_keys_are_not_scaled(cluster: Cluster) -> None:
+    sql = "SELECT {0}, count(*) AS n FROM t WHERE {0} % 2000 = 0 GROUP BY 1"
+    assert "sample by" not in scan_of(cluster, sql.format("customer_id"))
+    early = estimates(cluster.api.run(sql.format("parcel_id") + between_cuts(4), every="10ms"))
+    assert max(row["n"] for estimate in early for row in estimate["rows"]) == 3
+    assert all(estimate["so_far"] == ["n"] for estimate in early if estimate["rows"])
+
+
 def test_ids_are_found_sampled_used_and_followed(cluster_on, tmp_path):
     cluster, table = cluster_on("embedded"), Table(tmp_path)
     for number in range(4):
@@ -56,6 +64,7 @@ def test_ids_are_found_sampled_used_and_followed(cluster_on, tmp_path):
     cluster.add_sampled_table("t", table, "1/32")
     assert re.search(r"1/32, .*; 1/32 by parcel_id, .*; 1/32 by customer_id, ", cluster.run("table", "list"))
     assert_estimated(cluster, table, QUERIES)
+    assert_small_keys_are_not_scaled(cluster)
     distinct = next(iter(QUERIES))
     assert "sample" not in scan_of(cluster, distinct, blocking=True)
     assert " 3 of its 164 blocks" in scan_of(cluster, "SELECT * FROM t WHERE parcel_id IN (7, -1, 8)")

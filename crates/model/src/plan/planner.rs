@@ -29,9 +29,9 @@ pub struct PlannerFlags {
     /// Whether reducers run the query's self-joins and windows key by key, on rows that one scan gives them.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub is_within_keys: bool,
-    /// Whether the aggregates that the query joins are merged into one.
+    /// Whether the query is rewritten so that a sample can estimate it, as by merging the aggregates that it joins.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
-    pub merges_aggregates: bool,
+    pub is_in_estimable_form: bool,
 }
 
 /// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers

@@ -9,6 +9,8 @@
 //! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
 //! - [`within_keys`]: which self-joins and windows can be run key by key, on that sample.
 //! - [`joined_aggregates`], [`merged_aggregate`] and [`shared_scan`]: how one scan feeds several aggregates of a table.
+//! - [`outer_join`]: how the facts of an outer join from a dimension are aggregated first.
+//! - [`estimable_form`]: which such rewrite lets a sample estimate a query.
 //! - [`scaling`]: which values are only over the rows read so far, and which mix those with totals of the whole input.
 //! - [`membership`]: how `HAVING` and `LIMIT` choose groups by their estimates.
 //! - [`block_statistics`]: what the table's index tells the estimator about the blocks that are still unread.
@@ -20,12 +22,14 @@ mod argument_bounds;
 pub(crate) mod block_statistics;
 pub(crate) mod branches;
 pub(crate) mod derived;
+pub(crate) mod estimable_form;
 mod interval_arithmetic;
 pub(crate) mod intervals;
 pub(crate) mod joined_aggregates;
 pub(crate) mod joined_tables;
 pub(crate) mod membership;
 mod merged_aggregate;
+mod outer_join;
 mod proportions;
 pub(crate) mod sample_key;
 pub(crate) mod scaling;

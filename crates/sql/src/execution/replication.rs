@@ -108,10 +108,9 @@ impl Spread {
         // A group's number tells its row from others that show the same keys, or none.
         let numbers: ArrayRef = Arc::new(UInt32Array::from_iter_values(0..groups.count as u32));
         let numbered = RowBatch { carried: vec![numbers], ..groups.clone() };
-        let base = finish(numbered.clone())?;
-        if places.is_empty() || base.columns != shown.columns {
+        let Some(base) = in_order_of(shown, finish(numbered.clone())?)?.filter(|_| !places.is_empty()) else {
             return Ok(Spread::default());
-        }
+        };
         let mut matcher = Matcher::new(&base, &derived.exact)?;
         let values = matcher.values(&base, &places)?;
         let mut squares = vec![vec![0.0; base.count]; places.len()];
@@ -134,6 +133,20 @@ impl Spread {
         };
         Ok(Spread { columns: places.iter().enumerate().map(column).collect(), hidden_rows })
     }
+}
+
+/// `rows` in the order of the `shown` ones, if they are the same rows. An outer join has another order if its rows carry columns.
+fn in_order_of(shown: &RowBatch, rows: RowBatch) -> Result<Option<RowBatch>> {
+    if rows.columns == shown.columns {
+        return Ok(Some(rows));
+    }
+    let all = Vec::from_iter(0..shown.columns.len());
+    let values = |rows: &RowBatch| identities(&RowBatch::new(rows.columns.clone(), rows.count), &all);
+    let mut places = HashMap::<_, Vec<u32>>::new();
+    values(&rows)?.into_iter().zip(0..).for_each(|(row, place)| places.entry(row).or_default().push(place));
+    let order = values(shown)?.into_iter().filter_map(|row| places.get_mut(&row)?.pop());
+    let ordered = rows.take(&UInt32Array::from_iter_values(order))?;
+    Ok((ordered.count == rows.count && ordered.columns == shown.columns).then_some(ordered))
 }
 
 /// All the partitions' replicated groups, unless some are missing or they are too many.

@@ -8,8 +8,9 @@ use firstlight_model::{Options, Plan};
 use super::layout::choice::Choices;
 use super::layout::query::physical_plan;
 use super::layout::united_aggregates::with_united_aggregates;
+use super::small_keys::groups_by_small_keys;
 use super::{joins, stored, within_keys};
-use crate::analysis::joined_aggregates::with_merged_aggregates;
+use crate::analysis::estimable_form::EstimableForm;
 use crate::analysis::sample_key::{counts_keys, grouped_by_key_first, on_key_samples};
 use crate::error::{Error, Result};
 use crate::language::{Query, Tables};
@@ -19,13 +20,15 @@ use crate::physical::PhysicalPlan;
 /// Also returns the query, over the tables that the plan pins.
 pub(crate) fn with_best_sample(request: &Request, query: Query, tables: &Tables) -> Result<(Query, Plan)> {
     if !request.options.blocking {
-        if let Some(merged) = with_merged_aggregates(&query, &request.options)
-            && let (merged, mut plan) = with_best_sample(request, merged, tables)?
+        if tables.values().any(|table| table.sample().is_some())
+            && let Some(form) = EstimableForm::of(&query, &request.options)
+            && let (estimable, mut plan) = with_best_sample(request, form.query, tables)?
+            && (plan.planner.retires || !form.needs_few_groups)
             && plan.scan.has_sample()
             && plan.stage_graph.is_empty()
         {
-            plan.planner.merges_aggregates = true;
-            return Ok((merged, plan));
+            plan.planner.is_in_estimable_form = true;
+            return Ok((estimable, plan));
         }
         if let Some(plan) = within_keys::plan(request, &query, tables)? {
             return Ok((query, plan));
@@ -34,7 +37,7 @@ pub(crate) fn with_best_sample(request: &Request, query: Query, tables: &Tables)
             if let Some(plan) = within_keys::plan(request, &by_key, &tables)? {
                 return Ok((by_key, plan));
             }
-            if counts_keys(&by_key)? && !counts_keys(&query)? {
+            if (counts_keys(&by_key)? || groups_by_small_keys(&by_key)) && !counts_keys(&query)? {
                 let plan = plan_of(request, &by_key, &tables)?;
                 if plan.scan.has_sample() && plan.stage_graph.is_empty() {
                     return Ok((by_key, plan));
@@ -67,8 +70,9 @@ fn rewritten(query: Query, options: &Options) -> Result<Query> {
 
 /// The form of `query` that `plan` was made for, and its physical plan.
 pub(crate) fn restore(query: Query, plan: &Plan) -> Result<(Query, PhysicalPlan)> {
-    let merged = plan.planner.merges_aggregates.then(|| with_merged_aggregates(&query, &plan.options));
-    let (mut query, choices) = (rewritten(merged.flatten().unwrap_or(query), &plan.options)?, Choices::stored_in(plan));
+    let form = plan.planner.is_in_estimable_form.then(|| EstimableForm::of(&query, &plan.options));
+    let (mut query, choices) =
+        (rewritten(form.flatten().map_or(query, |form| form.query), &plan.options)?, Choices::stored_in(plan));
     // Only this form can do without stages for its long lists.
     if choices.has_long_lists && !choices.has_stages {
         query = grouped_by_key_first(&query)?.unwrap_or(query);

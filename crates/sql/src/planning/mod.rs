@@ -20,6 +20,7 @@ mod lookup;
 mod neediest;
 pub(crate) mod sample;
 pub(crate) mod sizing;
+mod small_keys;
 mod stored;
 mod union_sample;
 pub(crate) mod within_keys;
