@@ -203,6 +203,18 @@ def test_a_new_query_stops_the_last_unless_it_was_shared(tab, cluster):
     assert cluster.api.json("GET", f"/v1/jobs/{jobs[0]}")["state"] == "running"
 
 
+def test_a_query_whose_address_may_have_been_copied_is_stopped_only_on_request(tab, cluster):
+    tab.run(endless.SQL)
+    job = wait_until(lambda: tab.job, "the job has started")
+    # A headless browser has no address bar to take the focus.
+    tab.page.evaluate("dispatchEvent(new FocusEvent('blur'))")
+    tab.run(endless.QUICK_SQL)
+    tab.wait_for("every record counted once")
+    assert cluster.api.json("GET", f"/v1/jobs/{job}")["state"] == "running"
+    tab.press("Stop it")
+    assert list(cluster.api.watch(job))[-1]["type"] == "stopped"
+
+
 @pytest.mark.parametrize("strike", [processes.kill, processes.freeze], ids=["killed", "frozen"])
 def test_the_page_moves_on_when_its_node_fails(new_tab, firstlight, tmp_path, endless_tables, strike):
     """The node that served the page also coordinates the job, and the answer is exact all the same."""

@@ -32,6 +32,8 @@ export class Watch {
   readonly isStopping = signal(false);
   /** Whether only this page is likely to want the job: it was submitted here, and its link was not copied. */
   isPrivate = false;
+  /** Whether the page has lost the focus while the address bar had this job's link, as it does when that is copied. */
+  mayBeLinked = false;
   /** The earlier jobs of this query, which failed because a table changed under them. */
   readonly replacedJobs: (string | undefined)[] = [];
   /** How long the job took, if it was submitted from this page. */
@@ -88,14 +90,16 @@ export class Watch {
 
   /**
    * Called when another query replaces this one. A private job is stopped as soon as its id is known. A continuous one
-   * goes on, unless it was replaced before anyone saw it.
+   * goes on, unless it was replaced before anyone saw it. Returns whether the job goes on only because it may be linked.
    */
   supersede() {
     const wasSeen = !this.isSuperseded;
     this.isSuperseded = true;
-    if (this.isPrivate && !this.started.value) return;
-    if (this.isPrivate && this.isRunning && !(wasSeen && this.started.value!.stream)) void this.stop();
+    if (this.isPrivate && !this.started.value) return false;
+    const isUnwanted = this.isPrivate && this.isRunning && !(wasSeen && this.started.value!.stream);
+    if (isUnwanted && !this.mayBeLinked) void this.stop();
     this.leave();
+    return isUnwanted && !this.isStopping.value;
   }
 
   private async run(): Promise<void> {

@@ -1,5 +1,6 @@
 // The main page: the catalog, the editor, and the job that is being watched.
 
+import { closeCompletion } from "@codemirror/autocomplete";
 import type { EditorView } from "@codemirror/view";
 import { signal } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
@@ -20,9 +21,18 @@ const CATALOG_PERIOD_MS = 15_000;
 /** The job being watched. It outlives this component, so visiting another page loses none of the job's history. */
 export const watched = signal<Watch | null>(null);
 
+/** The job before it, if that was left running in case its link had been copied from the address bar. */
+const spared = signal<Watch | null>(null);
+
+addEventListener("blur", () => {
+  const current = watched.peek();
+  if (current?.started.peek()) current.mayBeLinked = true;
+});
+
 export function watch(asked: string | Submission | null) {
-  if (asked && typeof asked === "object") watched.peek()?.supersede();
-  else watched.peek()?.leave();
+  const last = watched.peek();
+  if (asked && typeof asked === "object") spared.value = last?.supersede() ? last : null;
+  else last?.leave();
   watched.value = asked === null ? null : new Watch(asked);
 }
 
@@ -53,6 +63,7 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
   function run() {
     const sql = editor.current!.state.doc.toString().trim();
     if (!sql) return editor.current!.focus();
+    closeCompletion(editor.current!);
     // Each window of a continuous query is exact, so it has no error to stop at.
     submit(sql, /\b(tumble|hop)\s*\(/i.test(sql) ? "" : untilError);
   }
@@ -120,6 +131,7 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
             </select>
             <SaveButton sql={() => editor.current!.state.doc.toString()} />
           </div>
+          {spared.value && spared.value.started.value?.job !== job && <Spared watch={spared.value} />}
         </section>
         {current ? (
           <Job key={current} watch={current} showsExecution={showsExecution} onRunAgain={() => submit(sql!)} />
@@ -135,6 +147,19 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
         onQuery={(sql) => (write(sql), editor.current!.focus())}
       />
     </div>
+  );
+}
+
+function Spared({ watch }: { watch: Watch }) {
+  if (watch.isStopping.value) return null;
+  return (
+    <p class="notice spared">
+      <span class="grow">
+        <a href={`#/jobs/${watch.started.value!.job}`}>Your last query</a> was left to finish, in case you copied its
+        link.
+      </span>
+      <button onClick={() => watch.stop()}>Stop it</button>
+    </p>
   );
 }
 
