@@ -3,6 +3,7 @@
 Jobs pause for a cut after each twentieth of their chunks, so only the figures of CPU depend on the machine.
 """
 
+from itertools import chain
 from statistics import mean, median
 
 from bench.meter import metered
@@ -37,7 +38,7 @@ def main() -> None:
     with set_stage(given) as stage:
         api, judge, gate = stage.cluster.api, Judge(stage.peer), Gate()
         asked = questions(stage.random, QUESTIONS)
-        ratios: dict[float, list[float]] = {coverage: [] for coverage in COVERAGES}
+        ratios: dict[float, list[list[float]]] = {coverage: [] for coverage in COVERAGES}
         usable_at = []
         for query in asked:
             recording = api.record(f"{query.sql} {between_cuts(20)}", every="10ms", **order)
@@ -47,10 +48,12 @@ def main() -> None:
             for coverage, found in ratios.items():
                 if near := next((it for it in later if abs(it["coverage"] - coverage) < 0.03), None):
                     before, after = widths(query, later[0]), widths(query, near)
-                    found += [after[cell] / width for cell, width in before.items() if width and cell in after]
+                    found.append([after[cell] / width for cell, width in before.items() if width and cell in after])
                     gate.add(truth, near)
         for coverage, found in ratios.items():
-            print(f"Median width with {coverage:.0%} read, against that with {AFTER_SAMPLE:.1%}: {median(found):.2f}")
+            of_cells, of_questions = median(chain(*found)), median(median(cells) for cells in found if cells)
+            figures = f"the median cell's {of_cells:.2f}, the median question's {of_questions:.2f}"
+            print(f"Width with {coverage:.0%} read, against that with {AFTER_SAMPLE:.1%}: {figures}")
         print(f"Those estimates: {gate}")
         print(f"Usable at: mean {mean(usable_at):.0%};", *(f"{it:.0%}" for it in sorted(usable_at)))
         for blocking in (False, True) * given.runs:

@@ -19,9 +19,10 @@ def main() -> None:
         for query in questions(stage.random, options.questions):
             outcome = judge.score(stage.cluster.api.record(query.sql), Truth(query, stage.peer), "all queries")
             needed = int(re.search(r"\((\d+) rows\)", stage.cluster.run("explain", query.sql))[1])
-            found.append((outcome.usable_coverage * needed / 1e6, outcome.usable_coverage, query.keys))
-        for millions, coverage, keys in sorted(found)[-SLOWEST_SHOWN:]:
-            print(f"Slowest: {millions:.0f} million rows, at {coverage:.1%}, by {' and '.join(keys) or 'nothing'}")
+            found.append((outcome.usable_coverage * needed / 1e6, outcome.usable_coverage, query.sql))
+            print(f"{query.name}: {found[-1][0]:.1f} of {needed / 1e6:.0f} million rows", flush=True)
+        for millions, coverage, sql in sorted(found)[-SLOWEST_SHOWN:]:
+            print(f"Slowest: {millions:.0f} million rows, at {coverage:.1%}: {sql}")
         rows = [millions for millions, *_ in found]
         quantiles = ", ".join(f"p{share} {percentile(rows, share / 100):.1f}" for share in (50, 90, 99, 100))
         only_exact = sum(coverage == 1 for _, coverage, _ in found)

@@ -125,6 +125,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 350 [A census of the keys, for a table with no sample](350-a-census-of-the-keys.md)
 - 351 [More kinds of interval, and more that narrow](351-more-kinds-of-interval.md)
 - 352 [Rows until usable: still unmeasured](352-rows-until-usable.md)
+- 430 [Estimates, as a new user](430-estimates-as-a-new-user.md)
 
 ## Streams and windows
 
@@ -193,6 +194,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 193 [The page for a working day](193-the-page-for-a-working-day.md)
 - 194 [What the interfaces cost](194-what-the-interfaces-cost.md)
 - 372 [A million rows again](372-a-million-rows-again.md)
+- 431 [A merge on all threads, and the page's last faults](431-a-merge-on-all-threads.md)
 - 260 [Views and saved tables](260-views-and-saved-tables.md)
 - 371 [Uploads that lose nothing, and dropped tables that stay bounded](371-uploads-and-dropped-tables.md)
 - 261 [Skipping blocks through subqueries](261-skipping-through-subqueries.md)
