@@ -12,6 +12,7 @@
 pub(crate) mod answers;
 pub(crate) mod caveats;
 mod census;
+mod count_ranking;
 mod early_answer;
 mod estimator_setup;
 pub(crate) mod finisher;
@@ -20,6 +21,7 @@ pub(crate) mod large_result;
 pub(crate) mod mapper;
 mod outer_aggregate;
 pub(crate) mod output;
+mod parallel_merge;
 pub(crate) mod partial_result;
 pub(crate) mod program;
 mod reducer;
