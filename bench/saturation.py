@@ -30,6 +30,7 @@ CALM_CLIENTS, CALM_S = 6, 20
 SETTLING_S = 10
 """This long after the last arrival, a few more questions show whether waits are back to normal."""
 PROBES = 10
+GOAL_S = 2
 WORK = ("opening", "finishing", "refresh", "overdue")
 
 Mix = dict[str, list[Ask]]
@@ -87,18 +88,27 @@ def spread(waits_s: list[float]) -> str:
     return "; ".join(f"{percentile(waits_s or [math.nan], share):.2f}" for share in (0.5, 0.9, 0.99))
 
 
+def was_queued(played: Played) -> bool:
+    return any(event.get("state") == "queued" for event in played.recording.events)
+
+
 def summarise(judge: Judge, mix: Mix, played: list[Played], seconds: float, capacity: float) -> dict[str, str]:
     accepted = [it for it in played if it.recording.lines]
     waits_s: dict[str, list[float]] = {kind: [] for kind in SHARES}
     # A probe that is refused shows that the cluster is not back to normal.
     waits_s["afterwards"] = [math.inf for it in played if it.ask.at_s > seconds and not it.recording.lines]
     exact_by_minute, stops = [0] * max(1, round(seconds / 60)), []
+    stops_by_minute: list[list[float]] = [[] for _ in exact_by_minute]
+    late: list[Played] = []
     for it in accepted:
         kind, outcome = kind_of(it.ask, mix), judge.score(it.recording, it.ask.truth, "all queries")
         wait_s = outcome.usable_s if kind == "stops" else outcome.exact_s
         waits_s["afterwards" if it.ask.at_s > seconds else kind].append(wait_s)
         if kind == "stops":
             stops.append((outcome, it.ask.truth.query))
+        if kind == "stops" and it.ask.at_s < seconds:
+            stops_by_minute[int(len(stops_by_minute) * it.ask.at_s / seconds)].append(wait_s)
+            late += [it] if wait_s > GOAL_S else []
         if kind == "exact" and it.ask.at_s + wait_s < seconds:
             exact_by_minute[int(len(exact_by_minute) * (it.ask.at_s + wait_s) / seconds)] += 1
     print_slowest(stops)
@@ -109,8 +119,10 @@ def summarise(judge: Judge, mix: Mix, played: list[Played], seconds: float, capa
         "exact jobs in each minute, % of the calm rate (goal: 80)": "; ".join(
             f"{100 * finished / when_calm:.0f}" for finished in exact_by_minute
         ),
-        "those who stop: median; p90; p99, s (goal at twice: 2)": spread(waits_s["stops"]),
-        f"new questions {SETTLING_S} s later: the same (goal: as when idle)": spread(waits_s["afterwards"]),
+        f"those who stop: median; p90; p99, s (goal at twice: {GOAL_S})": spread(waits_s["stops"]),
+        "  their p99 in each minute": "; ".join(f"{percentile(it or [math.nan], 0.99):.2f}" for it in stops_by_minute),
+        f"  how many waited over {GOAL_S} s; were queued meanwhile": f"{len(late)}; {sum(map(was_queued, late))}",
+        f"new questions {SETTLING_S} s later: median; p90; p99, s (goal: as when idle)": spread(waits_s["afterwards"]),
         "lookups: the same": spread(waits_s["lookup"]),
         "exact answers: the same": spread(waits_s["exact"]),
         "offered; refused": f"{len(played)}; {len(played) - len(accepted)}",
