@@ -9,7 +9,6 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from dataclasses import replace
 from itertools import islice
 from random import Random
@@ -22,7 +21,7 @@ from bench.scoring import Judge, percentile, print_slowest, print_table
 from bench.stage import Stage, common_options, set_stage
 from support.accuracy import Truth
 from support.api import Api
-from support.processes import last_cores, pinned_to, raise_open_file_limit
+from support.processes import last_cores, raise_open_file_limit
 from support.timed_clients import as_user
 
 SHARES = {"stops": 0.67, "exact": 0.25, "lookup": 0.05, "heavy": 0.03}
@@ -113,6 +112,7 @@ def summarise(judge: Judge, mix: Mix, played: list[Played], seconds: float, capa
             exact_by_minute[int(len(exact_by_minute) * (it.ask.at_s + wait_s) / seconds)] += 1
     print_slowest(stops)
 
+    large = [it for it in played if it.ask.truth.query.kind == "topk" or kind_of(it.ask, mix) == "heavy"]
     gaps_s = [longest_gap_s(it.recording) for it in accepted]
     when_calm = capacity * SHARES["exact"] * seconds / len(exact_by_minute)
     return {
@@ -126,6 +126,7 @@ def summarise(judge: Judge, mix: Mix, played: list[Played], seconds: float, capa
         "lookups: the same": spread(waits_s["lookup"]),
         "exact answers: the same": spread(waits_s["exact"]),
         "offered; refused": f"{len(played)}; {len(played) - len(accepted)}",
+        "  the same, of top-k and heavy jobs": f"{len(large)}; {sum(not it.recording.lines for it in large)}",
         "heavy jobs finished": f"{sum(map(math.isfinite, waits_s['heavy']))} of {len(waits_s['heavy'])}",
         "jobs with a refresh over 10 s; longest": f"{sum(gap_s > 10 for gap_s in gaps_s)}; {max(gaps_s):.1f}",
     }
@@ -169,9 +170,7 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     raise_open_file_limit()
-    with ExitStack() as stack:
-        with pinned_to(last_cores(options.cores)):
-            stage = stack.enter_context(set_stage(options))
+    with set_stage(options, last_cores(options.cores)) as stage:
         users = [as_user(stage.cluster, f"user{number}", number % options.nodes) for number in range(options.users)]
         mix, judge, columns = mix_of(stage), Judge(stage.peer), []
         capacity = options.capacity or measure_capacity(mix, users)

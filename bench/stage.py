@@ -7,13 +7,14 @@ import shutil
 import sys
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from bench.peer import Peer
 from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import STORES, Cluster, running_cluster
+from support.processes import pinned_to
 from support.tables import Table, Tables
 from support.workload import LATE_BY_DEPOT, LAYOUTS, reference_tables
 
@@ -67,21 +68,22 @@ def add_with_sample(cluster: Cluster, name: str, table: Table, sample: str, seed
 
 
 @contextmanager
-def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
+def set_stage(options: argparse.Namespace, node_cores: set[int] | None = None) -> Iterator[Stage]:
+    """DuckDB may use every core, even if the nodes keep to `node_cores`."""
+    node_cores = node_cores or os.sched_getaffinity(0)
     firstlight = Firstlight(options.binary.resolve())
     # Not the system's temporary folder, which is often in memory.
     SCRATCH.mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="bench-", dir=SCRATCH) as scratch:
         tables = prepare_tables(firstlight, Path(scratch), options, options.layout)
         size = {"nodes": options.nodes} | ({"memory": options.memory} if options.memory else {})
-        with (
-            Peer(tables) as peer,
-            running_cluster(firstlight, Path(scratch), options.store, **size) as cluster,
-        ):
+        with Peer(tables) as peer, ExitStack() as stack:
+            with pinned_to(node_cores):
+                cluster = stack.enter_context(running_cluster(firstlight, Path(scratch), options.store, **size))
             cluster.add_table("depots", tables["depots"].path)
             add_with_sample(cluster, "scans", tables["scans"], options.sample, options.seed)
             rows = peer.run("SELECT count(*) AS n FROM scans").rows[0]["n"]
-            cores = len(os.sched_getaffinity(0))
+            cores = len(node_cores)
             print(f"{rows:,} rows in the page cache; {options.nodes} nodes on {cores} cores; seed {options.seed}")
             print(f"{firstlight.path}; the machine's load before the start was {os.getloadavg()[0]:.1f}", flush=True)
             # Warm up: one-time work, such as loading the table's index, is not what is being measured.
