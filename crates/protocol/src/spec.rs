@@ -115,6 +115,11 @@ impl JobSpec {
         if self.opens_with_sample() && !self.stops_early { horizon.saturating_mul(RUN_AHEAD) } else { horizon }
     }
 
+    /// Whether this is a user's batch job whose state is forecast to need several reducers. Overload refuses those first.
+    pub fn is_large(&self) -> bool {
+        self.needs_admission() && self.reducers > 1
+    }
+
     /// Whether the partial results at this cut come from stages. A blocking job runs them only at its last.
     pub fn runs_stages_at(&self, commit: &Commit) -> bool {
         !self.stage_graph.is_empty() && commit.seq > 0 && (commit.complete || !self.blocking)

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use firstlight_model::api::Submission;
 use firstlight_model::{Failure, JobId, NodeId, Plan};
-use firstlight_protocol::JobState;
+use firstlight_protocol::{JobSpec, JobState};
 use firstlight_sql::Planned;
 use firstlight_transport::Exchange;
 use futures::future::join;
@@ -53,7 +53,7 @@ pub(crate) struct Accepted {
 pub enum SubmitError {
     /// The idempotency key names a job that a different request started.
     KeyReused,
-    /// This node can keep up with no more jobs, and the user has at least their share of them.
+    /// This node can keep up with no more jobs, and this one is large, or its user has at least their share of them.
     Overloaded,
     /// The job could not be planned or stored.
     Failed(Failure),
@@ -140,7 +140,11 @@ impl Submitter {
             let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
-            self.outputs.prepare(id, &planned.plan).await.map(|()| planned)
+            if self.planner.pool.refuses_large_job() && JobSpec::from(&planned.plan).is_large() {
+                return Err(SubmitError::Overloaded);
+            }
+            self.outputs.prepare(id, &planned.plan).await?;
+            Ok(planned)
         };
         let Planned { mut plan, answer_schema, .. } = match planning.await {
             Ok(planned) => planned,
@@ -153,7 +157,7 @@ impl Submitter {
                 self.records.hint(id, None, self.membership.id()).await?;
                 return Ok(accepted);
             }
-            Err(refusal) => return Err(refusal.into()),
+            Err(refusal) => return Err(refusal),
         };
         // The same continuous query may already run under the name that this one asks for.
         if let Some((id, plan)) = self.continuous.claim_name(id, &mut plan).await? {

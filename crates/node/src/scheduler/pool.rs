@@ -201,6 +201,11 @@ impl Pool {
         self.0.state.lock().queue.is_swamped_by(user)
     }
 
+    /// See [`RunQueue::refuses_large_job`].
+    pub(crate) fn refuses_large_job(&self) -> bool {
+        self.0.state.lock().queue.refuses_large_job()
+    }
+
     /// See [`RunQueue::served`].
     pub(crate) fn served(&self, class: Class) -> Duration {
         self.0.state.lock().queue.served(class)

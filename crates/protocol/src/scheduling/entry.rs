@@ -64,6 +64,8 @@ pub struct Demand {
     pub forecast: Duration,
     /// How many nodes the job is on. An opening is ranked by what it costs all of them.
     pub width: u32,
+    /// See [`JobSpec::is_large`](crate::JobSpec::is_large).
+    pub is_large: bool,
     /// Whether the job waits for its turn to finish.
     pub is_queued: bool,
     /// Whether the job's clients have gone.
@@ -85,6 +87,7 @@ impl Demand {
             cut: 0,
             forecast,
             width: 1,
+            is_large: false,
             is_queued: false,
             is_unwatched: false,
         }

@@ -1,8 +1,12 @@
 //! Whether a node has more work than it can keep up with, so that submits must be refused.
 //!
-//! Refusing is for a standing queue, and never for a rush. Times are by the run queue's clock.
+//! Refusing is for a standing queue, and never for a rush. It starts with the *large* jobs, those planned with several
+//! reducers: they are few, but take most of the time and the memory. Times are by the run queue's clock.
+//! `journal/410-refusing-by-cost.md` has the measurements.
 
 use std::time::Duration;
+
+use super::classes::Class;
 
 /// The time constant of the moving averages.
 const RECENT: Duration = Duration::from_secs(10);
@@ -11,9 +15,16 @@ const RECENT: Duration = Duration::from_secs(10);
 pub(super) const CROWD: usize = 32;
 /// for this long.
 const CROWD_STANDS_AFTER: Duration = Duration::from_secs(5);
+/// Refusals shrink the crowd while the overload goes on. So the node stays crowded until it has fewer jobs than this.
+const CROWD_ENDS_BELOW: usize = 8;
 
 /// With more of a crowded node than this, openings wait for each other, and add jobs to the queue faster than those finish.
 const CROWDED_OPENING_SHARE_MAX: f64 = 0.4;
+
+/// A swamped node takes no more large jobs while this many are opening,
+const LARGE_OPENINGS_MAX: usize = 2;
+/// or while it has this many in any phase.
+const LARGE_JOBS_MAX: usize = 8;
 
 /// How a node's recent time was spent.
 #[derive(Default)]
@@ -24,16 +35,27 @@ pub(super) struct Pressure {
 }
 
 impl Pressure {
-    /// The node has spent `time` on one work item.
-    pub(super) fn charge(&mut self, time: Duration, is_crowded: bool, is_opening: bool, is_queued_refresh: bool) {
+    /// The node has spent `time` on one work item, while it had so many batch `jobs`.
+    pub(super) fn charge(&mut self, time: Duration, jobs: usize, is_opening: bool, is_queued_refresh: bool) {
         let weight = time.div_duration_f64(RECENT).min(1.0);
         self.queued_refresh_share += (f64::from(is_queued_refresh) - self.queued_refresh_share) * weight;
         self.opening_share += (f64::from(is_opening) - self.opening_share) * weight;
+        let is_crowded = jobs >= if self.has_standing_crowd() { CROWD_ENDS_BELOW } else { CROWD };
         self.crowded_for = if is_crowded { self.crowded_for + time } else { Duration::ZERO };
     }
 
     /// Whether new jobs have kept arriving faster than the node can finish them.
     pub(super) fn is_swamped(&self) -> bool {
-        self.crowded_for > CROWD_STANDS_AFTER && self.opening_share > CROWDED_OPENING_SHARE_MAX
+        self.has_standing_crowd() && self.opening_share > CROWDED_OPENING_SHARE_MAX
+    }
+
+    /// Whether one more large job must be refused, given the classes of those that the node has.
+    pub(super) fn refuses_large_job(&self, large: impl Iterator<Item = Class> + Clone) -> bool {
+        let openings = large.clone().filter(|&class| class == Class::Opening);
+        self.is_swamped() && (openings.count() >= LARGE_OPENINGS_MAX || large.count() >= LARGE_JOBS_MAX)
+    }
+
+    fn has_standing_crowd(&self) -> bool {
+        self.crowded_for > CROWD_STANDS_AFTER
     }
 }

@@ -217,8 +217,8 @@ impl<E> RunQueue<E> {
             *owed_s += time.as_secs_f64() * (0.5 - f64::from(*oldest == Some(job)));
             *owed_s = owed_s.clamp(-OLD_OPENING_BALANCE_MAX_S, OLD_OPENING_BALANCE_MAX_S);
         }
-        let is_crowded = self.batch_jobs().nth(CROWD - 1).is_some();
-        self.pressure.charge(time, is_crowded, class == Class::Opening, is_queued && class.is_for_answers());
+        let jobs = self.batch_jobs().take(CROWD).count();
+        self.pressure.charge(time, jobs, class == Class::Opening, is_queued && class.is_for_answers());
     }
 
     /// One of a job's work items has ended.
@@ -242,6 +242,12 @@ impl<E> RunQueue<E> {
         let own =
             self.batch_jobs().filter(|entry| entry.user == user && self.now - entry.arrived_at >= JOB_COUNTS_AFTER);
         own.count() >= JOBS_ALWAYS_ALLOWED
+    }
+
+    /// Whether new jobs keep arriving faster than the node can finish them, and it has enough large ones already.
+    pub fn refuses_large_job(&self) -> bool {
+        let large = self.jobs.values().filter(|entry| entry.demand.is_large);
+        self.pressure.refuses_large_job(large.map(|entry| entry.demand.class))
     }
 
     /// How many of the registered jobs nobody is watching.

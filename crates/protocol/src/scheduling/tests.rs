@@ -134,6 +134,32 @@ fn only_a_standing_crowd_of_openings_swamps_a_node_and_never_for_a_user_with_one
 }
 
 #[test]
+fn a_swamped_node_takes_a_large_job_only_while_it_has_few() {
+    let mut queue = busy_with(&[("bob", mapping(Opening)); 80]);
+    let refuses_with = |queue: &mut RunQueue<()>, count, class| {
+        (0..count).for_each(|job| queue.set_demand(JobId(job), Demand { is_large: true, ..mapping(class) }));
+        queue.refuses_large_job()
+    };
+    shares::<1>(&mut queue, 4000);
+    assert!(!refuses_with(&mut queue, 2, Opening), "a rush is not refused");
+    shares::<1>(&mut queue, 4000);
+    let steps = [(2, Opening), (1, Background), (7, Background), (8, Background)];
+    assert_eq!(steps.map(|(count, class)| refuses_with(&mut queue, count, class)), [true, false, false, true]);
+}
+
+#[test]
+fn a_node_stays_swamped_until_its_crowd_has_nearly_gone() {
+    let mut queue = busy_with(&[("bob", mapping(Opening)); 80]);
+    shares::<1>(&mut queue, 8000);
+    let is_swamped_with = |jobs| {
+        (jobs..80).for_each(|job| queue.unregister(JobId(job)));
+        shares::<1>(&mut queue, 100);
+        queue.is_swamped_by("bob")
+    };
+    assert_eq!([8, 7].map(is_swamped_with), [true, false]);
+}
+
+#[test]
 fn continuous_jobs_are_no_crowd() {
     let idle = ("ops", Demand::of_tasks(Continuous));
     let mut queue = busy_with(&[[("ann", mapping(Opening)); 3].as_slice(), &[idle; 100]].concat());

@@ -62,6 +62,7 @@ impl<D: Clone> Worker<D> {
                 Phase::Queued | Phase::Finishing => Duration::ZERO,
             },
             width: assignment.width,
+            is_large: spec.is_large(),
             is_queued: assignment.phase == Phase::Queued,
             is_unwatched: assignment.is_unwatched,
         }
