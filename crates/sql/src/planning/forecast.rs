@@ -15,6 +15,7 @@ use super::depth::{affordable_share, relative_variance, rows_for_usable, share_t
 use super::kept_sample::NeededSample;
 use super::sizing::{STATE_BYTES_FOR_A_REDUCER, reducers_for};
 use crate::analysis::block_statistics::block_statistics;
+use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::execution::mapper::Mapper;
@@ -222,10 +223,18 @@ fn of_random_rows(
     let quarter = passed.state_of(mapper, |row| mix(0, row as u64).is_multiple_of(4))?;
     let implied = [&quarter, &all].map(|(page, rows)| implied_groups(page.rows() as f64, *rows));
     let to_job = rows_in_job / all.1;
-    let group_bytes = extrapolate([&quarter, &all].map(|(page, _)| bytes_of(page) / page.rows() as f64), to_job);
+    let groups = extrapolate(implied, to_job).min(rows_in_job);
+    let sizes = [&quarter, &all].map(|(page, _)| bytes_of(page) / page.rows() as f64);
+    let mut group_bytes = extrapolate(sizes, to_job);
+    if KeyUse::of(split).is_some_and(|it| it.design.counts_keys()) {
+        // A level has only its share of the keys, so their lists seem to stop growing. Scaling is capped, since it also
+        // scales the heavy hitters, which are all in this level.
+        let scaled = extrapolate(sizes, to_job * share) / share;
+        group_bytes = group_bytes.max(scaled.min(StateForecast::DEFAULT.state_bytes / groups));
+    }
     Ok(StateForecast {
         groups_in_a_block: implied[1].min(rows_in_job / f64::from(plan.scan.len())) as u64,
-        state_bytes: group_bytes * extrapolate(implied, to_job).min(rows_in_job),
+        state_bytes: group_bytes * groups,
         group_bytes,
         rows: Some(rows_in_job),
         needed_share: mapper.grouping.aggregation.totals(&all.0).first().and_then(|sizes| share_for(sizes)),
