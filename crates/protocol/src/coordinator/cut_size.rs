@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::health::peers::Peers;
+use crate::health::peers::{NARROW_NODES_MAX, Peers};
 use crate::{JobSpec, JobState};
 
 /// A cut is sized to be answered in this time.
@@ -15,7 +15,8 @@ const PLANNED_EFFORT: Duration = Duration::from_secs(4);
 
 /// Each answer also has a fixed cost, which smaller cuts would only repeat. So a cut may always add one chunk in this many,
 const ALWAYS_ONE_IN: u64 = 8;
-/// and as many as the reducers' nodes would map in this time.
+/// and as many as the reducers' nodes would map in this time. Only a narrow job's nodes count, since a wide one's shuffle
+/// costs far more than its mapping.
 const ALWAYS_MAPPED_IN: Duration = Duration::from_millis(500);
 
 /// The pace at which a job's cuts are answered.
@@ -44,7 +45,8 @@ impl CutSize {
         }
         let mapped: u64 = peers.reports().map(|(_, report)| report.chunks_mapped).sum();
         let took: Duration = peers.reports().map(|(_, report)| report.chunk_time).sum();
-        let nodes = BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node)).len() as u64;
+        let nodes =
+            BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node)).len().min(NARROW_NODES_MAX) as u64;
         let cheap = ((mapped * nodes) as f64 * ALWAYS_MAPPED_IN.div_duration_f64(took)) as u64;
         let allowed = self.at_last_pace.max(cheap).max(u64::from(spec.scan.len()).div_ceil(ALWAYS_ONE_IN));
         allowed.saturating_sub(state.commit.cut.chunk_count().saturating_sub(self.answered_chunks))
