@@ -22,5 +22,16 @@ Parsing inside the callback would save that copy, but a reader that stops early 
 | Before | 239 | 254 | 289 |
 | After | 297 | 287 | 338 |
 
+**Against Flink the goal is missed: 1.85 times.** These runs drained 12 million records on the same four cores, while the machine's load was 400 to 1,100.
+Flink's figures are about those of entry 314. The second row shows what the survey costs: nearly a fifth.
+
+| Thousands of records for each CPU-second | Firstlight | Flink | The medians' ratio |
+| --- | --- | --- | --- |
+| Producers' timestamps, which are Kafka's default | 430, 403, 442 | 201, 256, 233 | **1.85** |
+| `--timestamps LogAppendTime` | 532, 525, 510 | 208, 246, 234 | 2.24 |
+
+A backlog that builds up after the stream's creation is read once, whatever its timestamps. In the profiled drains, etcd took another 8% and the runtime 9%. Much of that
+probably goes by the time that a drain lasts, so more cores may do better. The C library's allocator, for librdkafka, is 4%, and would be the next thing to try.
+
 **Not done.** A history that spans little time could skip the survey, which would suit this benchmark exactly. But a week's records that were loaded in five minutes
 would then have all their windows open at once. A client of our own could read the timestamps in place, but would need every form of login again.

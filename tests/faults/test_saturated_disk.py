@@ -14,7 +14,8 @@ from support.live_stream import SECONDS, eventually, record, send, stream, windo
 from support.windows import REQUEST_ERRORS
 
 CLIENTS, SATURATED_S, SYNC_MS = 32, 12, 200
-THREADS_MAX = 200
+#: The stores allow 132 calls at once, and the runtime 512. An idle node's threads depend on its cores.
+ADDED_THREADS_MAX = 180
 
 
 def ask_impatiently(api: Api, until_s: float) -> None:
@@ -33,16 +34,17 @@ def test_threads_stay_bounded_and_the_node_recovers(tmp_path, monkeypatch):
     monkeypatch.setenv("SYNC_DELAY", str(delay))
     with stream(tmp_path, "5s", {"nodes": 1}, partitions=2, idle="1s") as cluster:
         job, threads = cluster.api.submit(f"SELECT id FROM {SECONDS}"), []
+        idle_threads = len(os.listdir(tasks := f"/proc/{cluster.nodes[0].pid}/task"))
         os.truncate(delay, SYNC_MS)
         until_s = time.monotonic() + SATURATED_S
         with ThreadPoolExecutor(CLIENTS) as clients:
             asking = clients.map(ask_impatiently, [cluster.api] * CLIENTS, [until_s] * CLIENTS)
             while time.monotonic() < until_s:
-                threads.append(len(os.listdir(f"/proc/{cluster.nodes[0].pid}/task")))
+                threads.append(len(os.listdir(tasks)))
                 time.sleep(0.5)
             list(asking)
         os.truncate(delay, 0)
-        assert max(threads) < THREADS_MAX, threads
+        assert max(threads) - idle_threads < ADDED_THREADS_MAX, threads
 
         def is_publishing() -> bool:
             send(cluster, record(time.time(), 7))
