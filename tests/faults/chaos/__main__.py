@@ -1,6 +1,7 @@
 """Injects faults into a cluster under load and checks what its clients saw. Exits with 0 only if all promises held."""
 
 import argparse
+import math
 import os
 import shutil
 import subprocess
@@ -28,6 +29,9 @@ def main() -> int:
     parser.add_argument("--cached", action="store_true", help="give nodes memory for a cache of columns; none spills")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=0, help="at least so many in all (default: each kind once)")
+    parser.add_argument(
+        "--seconds", type=float, default=math.inf, help="stop striking then: the run is judged whole, but cannot pass"
+    )
     parser.add_argument("--kinds", nargs="+", choices=KINDS, metavar="KIND", help=f"only these of: {', '.join(KINDS)}")
     parser.add_argument(
         "--clusters",
@@ -52,6 +56,7 @@ def run_many(arguments: argparse.Namespace) -> int:
         share = ",".join(str(cores[(width * index + offset) % len(cores)]) for offset in range(width))
         command = ["taskset", "--cpu-list", share, sys.executable, "-m", "faults.chaos", "--store", arguments.store]
         command += ["--seed", str(seed), "--faults", str(faults), "--folder", folder / f"seed{seed}"]
+        command += ["--seconds", str(arguments.seconds)]
         command += [f"--{flag}" for flag in ("stream", "samples", "unions", "cached") if getattr(arguments, flag)]
         runs.append(subprocess.Popen(command + (["--kinds", *arguments.kinds] if arguments.kinds else [])))
     failed = [run for run in runs if run.wait() != 0]
@@ -72,7 +77,7 @@ def run_one(arguments: argparse.Namespace) -> int:
     activities |= unions.ACTIVITIES if arguments.unions else {}
     try:
         with run.with_a_stream() if arguments.stream else nullcontext(), run.under_load(activities):
-            run.nemesis.inject_faults(kinds, arguments.faults, may_double=has_hosts)
+            run.nemesis.inject_faults(kinds, arguments.faults, may_double=has_hosts, seconds=arguments.seconds)
         if has_hosts and not arguments.kinds:
             run.ask_with_full_disks([node.dir for node in run.rig.nodes])
         if arguments.faults and not arguments.kinds:
@@ -94,6 +99,8 @@ def run_one(arguments: argparse.Namespace) -> int:
         verdict.problems["unions_are_struck"] = problems
     if cache_hits and not cache_hits.most:
         verdict.problems["the_cache_is_used"] = ["no node took a column from its cache"]
+    if run.nemesis.ran_out_of_time:
+        verdict.problems["the_run_is_complete"] = [f"its time ran out after {len(run.record.faults)} faults"]
     lines = [f"Seed {arguments.seed}, {arguments.store}: {'FAILED' if verdict.problems else 'every promise held'}"]
     lines += ["  " + ", ".join(f"{n} {kind}" for kind, n in Counter(it.kind for it in run.record.faults).items())]
     if has_hosts and not sandbox.is_root():

@@ -4,6 +4,7 @@ Progress is demanded after every fault, since a later fault could unblock a job 
 lasting fault can be worked around, progress is demanded before it heals too.
 """
 
+import math
 import shutil
 import time
 from collections.abc import Iterator
@@ -44,17 +45,24 @@ class Nemesis:
     def __init__(self, rig: Rig, record: Record, random: Random, attic: Path):
         self.rig, self.record, self.random, self.attic = rig, record, random, attic
         self.folders = cycle(["intact", "empty", "old"])
+        self.ran_out_of_time = False
         for node in rig.nodes:
             shutil.copytree(node.dir, attic / node.name)
 
-    def inject_faults(self, kinds: list[Kind], faults: int, may_double: bool) -> None:
-        """Injects `kinds` in shuffled rounds: at least one round, and until the given number of faults is reached."""
+    def inject_faults(self, kinds: list[Kind], faults: int, may_double: bool, seconds: float = math.inf) -> None:
+        """Injects `kinds` in shuffled rounds: at least one round, and until the given number of faults is reached.
+
+        No round goes on after `seconds`."""
+        deadline = now() + seconds
         self._demand_windows(now(), "before any fault")
         is_first_round = True
         while is_first_round or len(self.record.faults) < faults:
             for kind in self.random.sample(kinds, len(kinds)):
                 if not is_first_round and len(self.record.faults) >= faults:
                     break
+                if now() > deadline:
+                    self.ran_out_of_time = True
+                    return
                 doubles = may_double and not is_first_round and kind.name.startswith(DOUBLED)
                 self.strike(
                     kind, kind.lasts_s, SECOND_KINDS if doubles and self.random.random() < DOUBLED_SHARE else ()
