@@ -197,3 +197,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_commands.py` and `test_shell.py::test_ctrl_c_keeps_the_estimate_and_the_shell` demanded that a shared cluster run no job at all, and have one line with `endless` in its list of tables. An earlier test's job, or the retry of a sample's build, could fail them. They first end the jobs that users have left, and then demand that no user's job runs. Awaiting a second reader.
 - `tests/faults/test_large_state.py::test_refreshes_that_add_little_to_the_state_are_the_answers_for_their_cuts` needs two estimates, and had three. Its job also pauses between cuts, with the same query and checks. Awaiting a second reader.
 - `tests/conftest.py`: the shared clusters, whose nodes no test harms, [live in memory](../460-what-the-tests-waited-for.md). Every cluster that a test starts stays on the disk. Awaiting a second reader.
+- `tests/faults/chaos/faults.py::kill_during_recovery` gave up once, although three clients had been told of a recovery that lasted 4 to 6 s. It looked only after it had dealt with the first victim's folder. It now does that after the second kill, with the same victims, folders and demands. Awaiting a second reader.

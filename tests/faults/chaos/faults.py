@@ -87,9 +87,12 @@ def kill_all(it: Strike):
 
 @kind(BRIEF_S)
 def kill_during_recovery(it: Strike):
+    """No folder is touched between the two kills: copying one can take longer than the recovery."""
     first = it.reducer()
-    for _ in dead(it, [first]):
-        yield from dead(it, [it.coordinator_of_a_recovery(first)])
+    _kill(it, [first])
+    second = it.coordinator_of_a_recovery(first)
+    _kill(it, [second])
+    yield from _restarted(it, [first, second])
 
 
 @kind(BRIEF_S)
@@ -104,9 +107,17 @@ def kill_any(it: Strike):
 
 
 def dead(it: Strike, nodes: list[Node]) -> Iterator[None]:
-    """Kills nodes. Each restarts with its folder unchanged, restored from an earlier incarnation, or empty."""
+    _kill(it, nodes)
+    yield from _restarted(it, nodes)
+
+
+def _kill(it: Strike, nodes: list[Node]) -> None:
     it.hit(nodes)
     it.rig.kill(nodes)
+
+
+def _restarted(it: Strike, nodes: list[Node]) -> Iterator[None]:
+    """Each dead node restarts with its folder unchanged, restored from an earlier incarnation, or empty."""
     for node in nodes:
         folder, earlier = next(it.folders), it.attic / node.name
         it.fault.effects.setdefault("folders", []).append(folder)

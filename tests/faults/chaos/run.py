@@ -142,7 +142,8 @@ class Run:
             self.record.leaks = self._held()
         for request in self.record.requests:
             request.look_at_output()
-        self.record.jobs = self.rig.nodes[0].api.json("GET", "/v1/jobs")
+        # A run that gave up during a fault still has that fault's victims dead.
+        self.record.jobs = max(self.rig.nodes, key=lambda node: node.pid is not None).api.json("GET", "/v1/jobs")
         logs = "".join(node.log.read_text() for node in self.rig.nodes)
         self.record.run_errors += [line for line in logs.splitlines() if re.search("panicked|is a bug", line)]
         self.record.noticed = {damage: len(re.findall(pattern, logs)) for damage, pattern in DAMAGE.items()}
