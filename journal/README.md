@@ -52,8 +52,12 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 233 [The rush again, on a quiet machine](233-the-rush-again.md)
 - 380 [The rush and twice the capacity, against the release](380-the-release-against-its-successor.md)
 - 381 [Two full runs of the tests](381-two-full-runs-of-the-tests.md)
+- 460 [What the tests waited for, and where they raced](460-what-the-tests-waited-for.md)
 - 340 [Shared scans, with no common order](340-shared-scans.md)
 - 341 [Sixteen-bit codes, and what a job and a chunk cost](341-codes-and-tiles.md)
+- 420 [A large row group in an object store](420-large-row-groups-in-a-store.md)
+- 421 [Queries that we had not tuned](421-queries-that-we-had-not-tuned.md)
+- 422 [The data path against its goals](422-the-data-path-against-its-goals.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
@@ -124,6 +128,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 350 [A census of the keys, for a table with no sample](350-a-census-of-the-keys.md)
 - 351 [More kinds of interval, and more that narrow](351-more-kinds-of-interval.md)
 - 352 [Rows until usable: still unmeasured](352-rows-until-usable.md)
+- 430 [Estimates, as a new user](430-estimates-as-a-new-user.md)
 
 ## Streams and windows
 
@@ -149,6 +154,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 312 [A job that outlives its build has a successor](312-starting-a-job-again.md)
 - 313 [Retention counts only time that was seen to pass](313-retention-by-witnessed-time.md)
 - 314 [A million scans a second on one machine](314-a-million-scans-a-second.md)
+- 450 [What grew under a million scans a second](450-what-grew-in-the-soak.md)
+- 451 [A cluster's first stream waited for cold brokers of one core](451-why-a-first-stream-was-slow.md)
+- 452 [What a drained record costs](452-what-a-drained-record-costs.md)
+- 453 [Halts and resumptions in the simulator](453-simulating-resumptions.md)
 
 ## Stores and operations
 
@@ -192,6 +201,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 193 [The page for a working day](193-the-page-for-a-working-day.md)
 - 194 [What the interfaces cost](194-what-the-interfaces-cost.md)
 - 372 [A million rows again](372-a-million-rows-again.md)
+- 431 [A merge on all threads, and the page's last faults](431-a-merge-on-all-threads.md)
 - 260 [Views and saved tables](260-views-and-saved-tables.md)
 - 371 [Uploads that lose nothing, and dropped tables that stay bounded](371-uploads-and-dropped-tables.md)
 - 261 [Skipping blocks through subqueries](261-skipping-through-subqueries.md)

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{sort_to_indices, take};
 use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
@@ -15,6 +15,7 @@ use firstlight_compute::{Page, Pages, budget};
 use firstlight_estimator::CutSample;
 use firstlight_model::Plan;
 
+use super::count_ranking::CountRanking;
 use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::top_k::{ROWS_IN_AN_ESTIMATE, TopK, TopKBuffer};
 use super::undecided::{Judge, LargestGroups};
@@ -28,6 +29,8 @@ use crate::operators::{Grouping, Pipeline, RowBatch};
 
 /// All the partitions' state of a second aggregate may take one of this many parts of a node's memory.
 const NODE_PARTS_FOR_REGROUPED: u32 = 4;
+/// The same for an early answer. Merging takes three times the state, and running out of memory for that would fail the job.
+const NODE_PARTS_FOR_EARLY_REGROUPED: u32 = 8;
 /// However many the partitions, each may take the share of one in this many, since a few large groups fall unevenly.
 const UNEVEN_PARTITIONS_MAX: u32 = 32;
 /// The rows that an early answer skips may take one of this many parts.
@@ -43,6 +46,7 @@ pub(crate) struct Reducer {
     pub top_k: TopK,
     /// Present if estimates decide which groups are shown.
     pub membership: Option<Membership>,
+    count_ranking: Option<CountRanking>,
     reducers: u32,
     /// What each row takes in the coordinator's window function, if the planner has not made sure that they all fit.
     window_row_bytes: Option<u64>,
@@ -55,11 +59,13 @@ impl Reducer {
     pub(crate) fn new(split: &PlanSplit, plan: &Plan) -> Result<Reducer> {
         let has_window = split.on_coordinator.iter().any(|operator| matches!(operator.plan, LogicalPlan::Window(_)));
         let (reducers, has_stages) = (plan.reducers, !plan.stage_graph.is_empty());
+        let membership = Membership::of(split);
         Ok(Reducer {
             pipeline: Pipeline::new(&split.on_reducers)?,
             regrouping: split.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
             top_k: TopK::new(split)?,
-            membership: Membership::of(split),
+            count_ranking: membership.as_ref().and_then(|membership| CountRanking::of(split, membership)),
+            membership,
             reducers,
             window_row_bytes: (has_window && has_stages).then(|| window_row_bytes(split.reduced_schema())),
             max_bytes: (MAX_BYTES / reducers as usize * 2).clamp(MAX_BYTES / 32, MAX_BYTES),
@@ -77,7 +83,7 @@ impl Reducer {
                 None => best.offer(rows, Ok),
             })?;
             self.check_size(best.held_bytes)?;
-            self.check_regrouped(&regrouped)?;
+            self.check_regrouped(&regrouped, exact)?;
             if !exact {
                 self.check_early_rows(&best)?;
             }
@@ -110,13 +116,16 @@ impl Reducer {
             let page = page?;
             groups += page.rows();
             sampled_rows += sample.sampled_rows(aggregation, &page).unwrap_or(0);
-            let (keys, values) = sample.evaluate(aggregation, &page)?;
-            let passed =
-                self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, &mut best)?;
+            let candidates = self.count_ranking.as_ref().map(|it| it.candidates((aggregation, sample), &page, &best));
+            let candidates = candidates.transpose()?.flatten().unwrap_or_else(|| page.clone());
+            best.offered += page.rows() - candidates.rows();
+            let (keys, values) = sample.evaluate(aggregation, &candidates)?;
+            let estimates = RowBatch::new([keys, values].concat(), candidates.rows());
+            let passed = self.offer_with_state(estimates, &candidates, &mut best)?;
             self.check_size(best.held_bytes)?;
             self.check_early_rows(&best)?;
             if let Some((membership, largest)) = &mut largest {
-                largest.offer(&page, |row| !passed[row] || membership.ranking.is_some())?;
+                largest.offer(&page, |row| membership.ranking.is_some() || !passed[row])?;
             }
             if receipt {
                 self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| best_plain.offer(rows, Ok))?;
@@ -160,6 +169,7 @@ impl Reducer {
             let (keys, values) = sample.evaluate(&grouping.aggregation, &page)?;
             let groups = RowBatch::new([keys, values].concat(), page.rows());
             self.pipeline.run(groups, &mut |rows| regrouping.fold(&mut scaled, &rows))?;
+            self.check_regrouped(&scaled, false)?;
             if receipt {
                 self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| regrouping.fold(&mut plain, &rows))?;
             }
@@ -195,8 +205,8 @@ impl Reducer {
 
     /// Fails if the coordinator could not hold as much of a second aggregate's state from every partition. Partial results
     /// arrive there outside any query's budget, so they must be stopped here.
-    fn check_regrouped(&self, pages: &[Page]) -> Result<()> {
-        let of_node = self.share_of_node(NODE_PARTS_FOR_REGROUPED);
+    fn check_regrouped(&self, pages: &[Page], exact: bool) -> Result<()> {
+        let of_node = self.share_of_node(if exact { NODE_PARTS_FOR_REGROUPED } else { NODE_PARTS_FOR_EARLY_REGROUPED });
         if pages.iter().map(used_bytes).sum::<u64>() <= of_node.min(self.max_bytes as u64) {
             return Ok(());
         }
@@ -212,7 +222,10 @@ impl Reducer {
         groups.carried.push(Arc::new(UInt32Array::from_iter_values(0..page.rows() as u32)));
         let attach_state = |rows: RowBatch| {
             let places = rows.carried[0].as_primitive::<UInt32Type>();
-            let state = page.batch().columns().iter().map(|column| take(column, places, None));
+            // The state may be long lists, so it is not copied needlessly.
+            let is_whole = places.values().iter().copied().eq(0..page.rows() as u32);
+            let of_rows = |column: &ArrayRef| if is_whole { Ok(column.clone()) } else { take(column, places, None) };
+            let state = page.batch().columns().iter().map(of_rows);
             Ok(RowBatch { carried: state.collect::<Result<_, ArrowError>>()?, ..rows })
         };
         let mut passed = vec![false; page.rows()];
@@ -241,9 +254,11 @@ struct Survivors {
 impl Survivors {
     fn of(best: TopKBuffer<'_>, aggregation: &Aggregation) -> Result<Option<Survivors>> {
         let offered = best.offered;
-        let Some(rows) = best.into_rows()? else { return Ok(None) };
+        let Some(mut rows) = best.into_rows()? else { return Ok(None) };
         // The rows carry their state. A page must be sorted by its first column, the hash.
-        let mut rows = rows.take(&sort_to_indices(&rows.carried[0], None, None)?)?;
+        if !rows.carried[0].as_primitive::<UInt32Type>().values().is_sorted() {
+            rows = rows.take(&sort_to_indices(&rows.carried[0], None, None)?)?;
+        }
         let state = RecordBatch::try_new(aggregation.schema().clone(), std::mem::take(&mut rows.carried))?;
         Ok(Some(Survivors { offered, rows, state: Page::new(state) }))
     }
