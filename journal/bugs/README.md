@@ -6,8 +6,8 @@
 | Wrong answers | 199 | 0 |
 | Crashes and hangs | 53 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 122 | 22 |
-| **All** | 433 | 23 |
+| Other broken promises | 123 | 22 |
+| **All** | 434 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -396,6 +396,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
+| [Nodes that were cut off together depose healthy coordinators when the partition heals](jobs-healed-minority-takes-jobs.md) | fixed | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
 | [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | fixed | new |
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
