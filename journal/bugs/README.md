@@ -6,8 +6,8 @@
 | Wrong answers | 199 | 0 |
 | Crashes and hangs | 53 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 121 | 22 |
-| **All** | 432 | 23 |
+| Other broken promises | 123 | 22 |
+| **All** | 434 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -389,12 +389,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [A small node's own code can take it past its memory, just after it has released that code](jobs-code-pages-pass-a-small-budget.md) | fixed | new |
 | [A node that has drained can be given map tasks in the second before it exits](jobs-drained-node-is-given-work.md) | fixed | new |
 | [A query that is still being planned fails if its saved table is replaced or dropped, and its owner then drops a further quota's worth](jobs-dropped-table-goes-during-planning.md) | **open** | new |
 | [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | fixed | views, by reading |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
+| [Nodes that were cut off together depose healthy coordinators when the partition heals](jobs-healed-minority-takes-jobs.md) | fixed | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
 | [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | fixed | new |
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
