@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
 | Wrong answers | 199 | 0 |
-| Crashes and hangs | 51 | 1 |
+| Crashes and hangs | 53 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 118 | 23 |
-| **All** | 427 | 25 |
+| Other broken promises | 123 | 22 |
+| **All** | 434 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -295,7 +295,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A submit whose plan etcd refuses counts as a running job for an hour](jobs-refused-plan-keeps-its-slot.md) | fixed | protocol (by reading) |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
-| [A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail](programs-second-rebuild-hangs.md) | **open** | new |
+| [A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail](programs-second-rebuild-hangs.md) | fixed | new |
 | [A hundred bytes of constants wedge or kill a node while the query is planned](security-constant-folding.md) | fixed | security 3 |
 | [A deeply nested Parquet file kills every node at `table add`](security-deep-parquet-schemas.md) | fixed | tables 9 |
 | [A node that an operator drains comes back, if it was already draining to restart](security-drain-during-a-restart.md) | fixed | new |
@@ -317,6 +317,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A correlated subquery fails on an outer column whose type coercion has changed](sql-subquery-reads-a-widened-column.md) | fixed | new |
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
 | [Two nodes that accept one loss can make the cluster take its metadata store for restored](store-accepted-twice-condemns-metadata.md) | fixed | new |
+| [On a saturated disk, a node on the embedded stores piles up blocked threads](store-saturated-disk-takes-every-thread.md) | fixed | new |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
 | [An old copy of the `--store` folder that is mounted for a moment stops a stream for good](streams-old-copy-halts-a-stream.md) | fixed | new |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |
@@ -388,12 +389,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [A small node's own code can take it past its memory, just after it has released that code](jobs-code-pages-pass-a-small-budget.md) | fixed | new |
 | [A node that has drained can be given map tasks in the second before it exits](jobs-drained-node-is-given-work.md) | fixed | new |
 | [A query that is still being planned fails if its saved table is replaced or dropped, and its owner then drops a further quota's worth](jobs-dropped-table-goes-during-planning.md) | **open** | new |
 | [A user who keeps replacing or dropping tables can hold more of the store than `--saved-tables`](jobs-dropped-tables-pass-the-quota.md) | fixed | views, by reading |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
+| [Nodes that were cut off together depose healthy coordinators when the partition heals](jobs-healed-minority-takes-jobs.md) | fixed | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
 | [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | fixed | new |
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
@@ -439,6 +442,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [pyarrow cannot read `date_bin` of a `TIMESTAMP` whose origin is `now()` or `to_timestamp(n)`](sql-date-bin-has-an-unreadable-zone.md) | fixed | new |
 | [`SELECT DISTINCT year(t) ... ORDER BY year(t)` is refused](sql-distinct-sort-refused.md) | fixed | new |
 | [An early answer with a large `OFFSET` can run its job out of memory](sql-early-answer-with-a-large-offset.md) | fixed | new |
+| [An early answer with a large second aggregate can run its coordinator out of memory, and so fail the job](sql-early-second-aggregate-fails-its-job.md) | fixed | new |
 | [A select list with `unnest` cannot be sorted by a column that it does not show](sql-hidden-sort-key-of-unnest.md) | **open** | new |
 | [`//` of a fraction by zero is infinity where DuckDB fails, and `//` of a `HUGEINT` of over 35 digits fails needlessly](sql-integer-division-at-its-edges.md) | fixed | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
@@ -461,7 +465,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
 | [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | fixed | new |
 | [A partitioned window function runs out of memory on a table of just under 4 million rows](sql-window-over-a-middling-table-is-held-whole.md) | fixed | new |
-| [A partitioned window function over under 4 million estimated groups can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | **open** | new |
+| [A partitioned window function over under 4 million estimated groups can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | fixed | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
 | [While a symbolic link to the shared folder is away, a query of a stream's table fails](store-absent-link-fails-a-streams-query.md) | fixed | new |
 | [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |
@@ -472,6 +476,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [No window closes if a broker's clock is slow and long transactions follow each other](streams-long-transactions-hold-watermark.md) | fixed | new |
 | [A healthy stream stops for good if its topic was compacted and no longer is](streams-once-compacted-topic-stops.md) | fixed | new |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
+| [A stream's retention deletes nothing while a continuous query's coordinators keep changing](streams-retention-waits-for-a-lasting-coordinator.md) | fixed | new |
 | [A batch that takes over 5 s to reach its Kafka broker gets 503 at every try](streams-slow-kafka-append.md) | **open** | new |
 | [A healthy stream stops if compaction left no record of its last chunk, and was then turned off](streams-wholly-compacted-chunk-stops.md) | **open** | new |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |

@@ -14,7 +14,7 @@ mod build_side;
 mod byte_order;
 pub(crate) mod cardinality;
 mod choice;
-mod column_comparison;
+mod combinations;
 mod delegate;
 mod embedded;
 mod exact_window;
@@ -43,6 +43,7 @@ mod sliding;
 pub(crate) mod sorter;
 mod sorting;
 mod time_grain;
+mod vectorised;
 mod window;
 pub(crate) mod work;
 
@@ -102,6 +103,12 @@ pub(super) fn placeholder(schema: &DFSchemaRef) -> LogicalPlan {
 pub(super) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
     let mut inputs = inputs.into_iter();
     Ok(node.map_children(|own| Ok(Transformed::yes(inputs.next().unwrap_or(own))))?.data)
+}
+
+/// Whether one of the node's own expressions has a scalar subquery.
+pub(super) fn has_subquery(node: &LogicalPlan) -> bool {
+    let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_)));
+    node.expressions().iter().any(|expr| expr.exists(is_subquery).unwrap_or(true))
 }
 
 /// A node of a plan, as seen from one of its inputs.
