@@ -61,6 +61,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
+- 410 [Refusing by cost](410-refusing-by-cost.md)
 
 ## SQL, state and programs
 

@@ -30,3 +30,7 @@ The test's message now has the clients' errors.
 
 A later run on shared cores met that 503 three times or more, each in reading the job's own plan. A submit reads that when its write has missed the deadline and yet succeeded, and the read was not retried. It is now.
 In that run two heavy jobs also waited 12.3 and 13.4 s. [Their shuffle now gives way to their answers](../320-cuts-that-can-be-answered-in-time.md), but no margin has been shown since.
+
+**The margin, on a quiet machine.** With 28 cores nearly idle, one run's slowest first estimate took 8.8 s and its longest refresh 8.2 s. Six runs side by side, each on four cores, had 7.8 to 10.3 s and
+9.0, 9.0, 9.3, 9.5, 10.3 and 13.0 s. Two on three cores and one on two all failed, and in two of those most clients met errors, which were not kept. So the mark stays.
+The same build ended 13 jobs in the first run and 4 to 7 in the six, so two noisy pairs cannot show that one build ends half as many as another.
