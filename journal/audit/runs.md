@@ -1030,7 +1030,90 @@ acknowledged records (P8) and 3,709 windows held against DuckDB (P44). Of the 27
 - Most kinds of fault in each run: with Kafka, `kill_node` and `kill_broker` among them. So few waits do not show that b38's breach of P2 is gone.
 - `--cached`, `--setup topic`, `batch --embedded`, `--upgrade-from`, the migration, `--plant` and `--corrupt`.
 
+## 20. The build of e303c87b
+
+**No record was lost or doubled, and no answer or window was wrong. P2 was broken in 10 of 2,571 waits, P49 once, and P24 seven times in a
+further run.** A twentieth auditor, who wrote none of the engine, made each run once, left nothing out and changed no check. The first five are
+those of `make audit`, at full length, with seed 1799433269. They went at once, on six cores each, but shared those with builds: the load was 150 to
+210 on 32 cores during most faults. The last two had seed 1799436380, a load of up to 1,100, and a build of about 22e0b15c, with the new reader of Kafka.
+
+| Run | Recorder and options | Faults | Took | Broken |
+| --- | --- | ---: | ---: | --- |
+| b43 | `batch --seconds 480` | 23 | 704 s | P2: 6 of 1,343 |
+| b44 | `batch --cached --seconds 480` | 24 | 703 s | P2: 4 of 1,228 |
+| k27 | `streams --setup kafka --seconds 550` | 18 | 740 s | none |
+| e34 | `streams --setup embedded --seconds 350` | 17 | 541 s | none |
+| e35 | the same with `--cached` | 17 | 540 s | P49: 1 of 3 |
+| t18 | `streams --setup topic --seconds 350` | 13 | 762 s | none |
+| k28 | k24's options, with `--upgrade-from` the release, a54b7bf1 | 5, with a roll forward and one back | 711 s | P24: 7 of 10 |
+
+### Broken
+
+| Run | Promise | What happened | Cause |
+| --- | --- | --- | --- |
+| b43 | P2 | A program waited 36.8 s. It was rebuilding after `kill_all` when `minority` struck, and had to begin again when that healed. | New, and since fixed: [a healed minority deposes healthy coordinators](../bugs/jobs-healed-minority-takes-jobs.md). That cost the last 14 s at most; it was late already. |
+| b43, b44 | P2 | Six waits of 10.1 to 11.7 s, around kills and partitions. | The work moved within 4.2 s of the fault, and the refresh came 1.3 to 7.9 s later. Up to 4.4 s had passed before the fault. |
+| b43, b44 | P2 | Two of 10.6 and 10.1 s, when `slow_node` struck the coordinator. | It handed the job over after 4.0 and 6.4 s. |
+| b43 | P2 | A large join waited 11.7 s, as `minority_with_etcd` healed. | None of its work was moved meanwhile. Not traced further. |
+| e35 | P49 | With no fault, a query lacked two batches that had been acknowledged 8.6 and 9.8 s before. Both came later. | At a load of 207, three of the four nodes lost their leases in those seconds, so sequencers and table writers moved. |
+| k28 | P24 | Queries gave no window during two kills of 30 s. | The cluster had 1.4 cores on average. Its queries fell up to 277 s behind, and published in lumps up to 163 s apart, under either build and with no fault too. |
+
+### Held
+
+| Promise | Checks in b43 and b44 | | Promise | Checks in k27, e34 and e35 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 296 | | P7 the same window for every reader | 62,345 |
+| P4 exact answers of the main load | 440 | | P8 no acknowledged record is lost | 575,128 |
+| P4 sort keys, subqueries, everyday SQL | 1,302 | | P24 windows go on while one process is away | 10 |
+| P5 receipts recompute | 2,554 | | P44 a window equals DuckDB's | 11,890 |
+| P6 never backward | 3,392 | | P103 a topic has each window once | 429 |
+| P23 no job fails | 634 | | P106 old records expire | 1,013 |
+
+The recorders' other checks held too. In t18 and k28, 399,969 more records and 6,329 windows were right.
+
+### Not exercised
+
+A quiet machine, later commits, 3 or 4 of the 27 kinds of fault in each batch run, and nearly half of those with Kafka. Nor were `batch --embedded`,
+`batch --upgrade-from`, the migration, `--plant` and `--corrupt`. No recorder halts and resumes a stream (P119).
+
 ## make chaos
+
+### The build of e303c87b
+
+**It did not pass. Of 15 clusters, 12 gave up a wait of 120 s, one met an error of the test, and two were ended early.** 276 faults were struck, of
+the 1,000. No judged answer was wrong. The load was mostly 150 to 370 on 32 cores, so no cluster had all of its cores. Seeds from 48042 on were single
+clusters, begun after the first had failed; 48140 and 48150 had four cores in place of two. No seed was run twice.
+
+| Command | Seed | Cores that it got | Faults | How it ended |
+| --- | --- | ---: | ---: | --- |
+| 1 | 48010, 48011, 48012, 48013 | 0.5 to 0.9 | 31, 53, 12, 18 | large state, all four |
+| 2, samples | 48020 | 1.0 | 4 | large state |
+| | 48021 | 1.0 | 51 | The auditor ended it by killing a node, during what turned out to be its last fault. |
+| 3, Kafka | 48030 | about 1 | 9 | large state |
+| | 48031 | 2.0 | 27 | The auditor ended it, by killing a node. |
+| | 48130 | 1.9 | 41 | large state |
+| 4, embedded stream | 48040, 48042, 48140 | not measured, 1.2, 0.7 | 2, 4, 1 | the program, all three |
+| | 48041 | not measured | 3 | large state |
+| 5, with samples too | 48150 | 1.4 | 2 | large state |
+| 6, cached | 48160 | 1.0 | 18 | the test's error; not judged |
+
+A run that ends early makes no check of leaks, of the stream's table or of windows' values.
+
+- **Large state.** A job had no refresh for 120 s. Eight of the nine had one reducer, and the logs show that at least seven finished later. Alone, on five nodes
+  of 48 MiB, that query of 600,000 rows took 11 to 16 s of CPU in three runs, of which 7 to 11 were its reducer's node's. It took 2.8 s with
+  `--blocking`, and 1.9 s on nodes of 1 GiB. The release took 13 and 15 s, so this is not new. The profile is led by allocation and the decoding of spilled
+  pages, so each estimate probably reads all the state again. With a tenth of a core for each node, shared with other jobs, that is minutes.
+  This does not prove that the scheduler is blameless: in 48011 a job had no refresh for 140 s from a coverage of 18%, while others went on.
+- **The program.** The continuous program published under half a window a second from the start, and fell ever further behind, while the SQL queries kept up.
+  In 48042 it did so during the 80 s in which the cluster had 1.5 to 1.9 of its two cores. So commands 4 and 5 may well fail on a quiet machine too.
+  `make test` gives the same load four cores. With Kafka it kept within 40 s. Why the embedded stores do worse was not traced.
+- **The test's error.** `kill_during_recovery` missed a recovery of which clients were told for 6 s, probably while it dealt with the first victim's folder.
+  Taking stock then crashed on the dead node. [Both are mended](../bugs/changed-tests.md), and six faults, two of that kind, then passed (seed 48200).
+
+A fault cost roughly 23 to 60 s of CPU here, and judging it 11 to 30 s more, so the whole needs 10 to 15 hours of CPU. A run can now be given `--seconds`,
+after which it makes every check, and fails for being incomplete.
+
+### Earlier builds
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third
 parts were begun side by side, at a load of 130 to 210 on 32 cores, with a quarter of the machine's time stolen.

@@ -27,6 +27,7 @@ These were found by reading, or seen once. None has a test yet.
 - At a load of 118 to 135 on 32 cores, a program had no refresh for 12.5 s around a slow node, and none of its work was moved. A union at 97% had none for 14.8 s: its work left a deaf node within 3 s, the recovery took 4.1 s, and the rest of the job 5.6 s ([the tenth audit](../audit/runs.md)).
 - On starved cores, with no fault left, batches to a stream in Kafka often took seconds each, for three minutes. The cause was not traced ([the tenth audit](../audit/runs.md)).
 - `make chaos` was begun on the build of 5cdc591, at a load of 130 to 210 on 32 cores, and [failed](../audit/runs.md#make-chaos): a job with large state had no refresh for 120 s. It finished later.
+- On the build of e303c87b, [12 starved clusters of `make chaos` failed](../audit/runs.md#make-chaos): nine in that way, and three because the continuous program fell behind.
 - In a run with a faked clock, three batch jobs waited 93 to 145 s for the node whose clock was wrong, and none failed. The faking may itself have stuck that node's Kafka client, but why its work was not moved was not traced.
 - `ORDER BY … LIMIT 200000 OFFSET 500000` ran out of memory alone at 256 MiB, in one of six tries. It has not been tried again.
 - A damaged file of a table of windows is never rebuilt (by reading).
