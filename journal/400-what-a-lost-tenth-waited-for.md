@@ -6,7 +6,7 @@ With 40 of 399 machines cut off in a rush, [a usable estimate took up to 41 s](3
 
 ## The cause
 
-**They waited for the object store, at their own nodes' gates.** Nothing waited for the lost machines. The recorded progress of the job that took 39 s shows one chunk left on each of over 30 nodes at 13 s,
+**They waited for the object store, at their own nodes' gates.** Nothing waited for the lost machines. The recorded progress of the job that took 39 s shows one chunk left on each of at least 30 nodes at 13 s,
 on 18 at 20 s, on three at 28 s, and on one at 35 s. That node was 90% idle. Its gate had some 60 requests waiting and a limit of 0.2 to 0.4, and it sent 22 requests in 33 s.
 
 Every exact scan had to fetch the lost nodes' blocks, and two heavy jobs mapped 25,000 chunks again. That held the store at 1 GB a second for 30 s, and is unavoidable. But openings, which otherwise
@@ -23,7 +23,7 @@ A rebuild within the sample also stops waiting for the last quarter of the holde
 Of entry 301's guesses, the third was right. The two remedies that came after that run would not have helped: spreading recomputes over more nodes makes more of them fetch.
 Why the release did better was not traced. Its heavy jobs had at most 84 reducers and not 298, and here two of them were at 99.7% when the cut came.
 
-Seven more asks took 5 or 10 s to start. That was the benchmark: its analysts left a silent node after 5 s, where the real clients ask another after 1.5 or 2 s. They now leave after 2 s,
+Nine asks took 5 or 10 s to start. That was the benchmark: its analysts left a silent node after 5 s, where the real clients ask another after 1.5 or 2 s. They now leave after 2 s,
 so later figures around faults are better by up to 3 s for each lost node that an analyst tries, with no change to the engine.
 
 ## What each change gains

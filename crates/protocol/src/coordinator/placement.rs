@@ -12,6 +12,10 @@ use crate::{JobSpec, ReduceTask, is_large_cluster};
 
 const FEW_REDUCERS_ONE_IN: usize = 8;
 
+/// The planner takes more of a sample than this mostly for queries that are forecast to need it.
+const DEEP_SAMPLE_ONE_IN: u32 = 16;
+const WIDE_LEVEL_LANES: usize = 256;
+
 /// The rendezvous weight of `node` for `key`. It ignores the incarnation, so a restarted node gets the same maps.
 pub(super) fn affinity(key: u64, node: NodeId) -> u64 {
     mix(key, u64::from(node.seat))
@@ -25,8 +29,8 @@ pub(super) fn has_few_reducers(spec: &JobSpec, nodes: usize) -> bool {
 /// Places reduce tasks round-robin, and on busy nodes last. Partition 0 is on the coordinator's node, so that a small job's
 /// answer crosses no network and waits for no other node.
 ///
-/// Each round of an opening waits twice for its slowest reducer. So if it has several and can choose, it takes only lightly
-/// loaded nodes, and leaves the coordinator to its mappers' reports.
+/// Each round of an opening waits twice for its slowest reducer. So if it has several, or expects hundreds of mappers, it takes
+/// only lightly loaded nodes if it can, and leaves the coordinator to its mappers' reports.
 pub(super) fn first_reduce_tasks(
     spec: &JobSpec,
     coordinator: NodeId,
@@ -36,12 +40,18 @@ pub(super) fn first_reduce_tasks(
     let mut nodes = nodes.to_vec();
     let first = nodes.iter().position(|&node| node == coordinator).unwrap_or(0);
     nodes.rotate_left(first);
-    if spec.reducers > 1 && spec.opens_with_sample() && has_few_reducers(spec, nodes.len()) {
+    let is_demanding = spec.reducers > 1 || expects_a_wide_round(&spec.scan);
+    if is_demanding && spec.opens_with_sample() && has_few_reducers(spec, nodes.len()) {
         nodes.sort_by_cached_key(|&node| (node == coordinator, load(node)));
     } else {
         nodes.sort_by_cached_key(|&node| node != coordinator && load(node) == Load::Busy);
     }
     (0..spec.reducers).zip(nodes.iter().cycle()).map(|(partition, &node)| ReduceTask::first(partition, node)).collect()
+}
+
+fn expects_a_wide_round(scan: &Scan) -> bool {
+    let is_deep = scan.sample_len() > scan.len() / DEEP_SAMPLE_ONE_IN;
+    is_deep && scan.levels().last().is_some_and(|level| level.maps.len() >= WIDE_LEVEL_LANES)
 }
 
 /// Gives each span to the node with the highest affinity for its map, among those that are below their quota.
@@ -165,6 +175,20 @@ mod tests {
             Vec::from_iter(first_reduce_tasks(&spec, nodes[3], &nodes, load).iter().map(|task| task.node.seat))
         };
         assert_eq!([seats(3, 64), seats(1, 64), seats(3, 20)], [vec![6, 9, 12], vec![3], vec![3, 4, 6]]);
+    }
+
+    #[test]
+    fn a_lone_reducer_leaves_its_coordinator_only_if_the_sample_is_deep_and_wide() {
+        let seat = |blocks: u32| {
+            let level = SampleLevel::whole(blocks..blocks + 1000, 1 << 28);
+            let spec = JobSpec {
+                scan: Scan::new(1, 4, 0..blocks).starting_with_sample(&[level]),
+                reducers: 1,
+                ..batch_spec()
+            };
+            first_reduce_tasks(&spec, nodes(1)[0], &nodes(400), |_| Load::Light)[0].node.seat
+        };
+        assert_eq!([seat(4000), seat(32_000)], [1, 0]);
     }
 
     #[test]
