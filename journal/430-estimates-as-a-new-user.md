@@ -14,7 +14,8 @@ All runs shared four cores, on a machine at a load of 100 to 370, so they count 
 | A parcel that was seen once had a count of 16 | Never scale a group of one row; use the parcels' own sample | That sample. The other would bias sums of groups, and still show 32 for two rows. |
 | A depot's room for unseen rows stayed after its last block | | It goes once the index and the sample agree that no row is left. |
 
-Both rewrites share the flag of merged aggregates, so the stored format is the same.
+Both rewrites share the flag of merged aggregates, so the stored format is the same. Of 92 random outer joins that were rewritten, all had the right rows, but 20 had another order than
+with `--blocking`, since the groups were sorted by their keys. They are now sorted by the answer's columns, and none differs.
 
 **Distinct counts** run as two aggregates, so each inner group must say whether it is retired. Observing that, as other aggregates do, took 2.5 times the CPU. A set is not changed by a repeat, so a
 block now gives its sampled rows again, and each group counts the blocks that showed it. A receipt could not follow that, and with 7 million keys it still doubles the cost. So neither narrows: the limit is 4 million, or none with `--until-error`.

@@ -29,7 +29,7 @@ OUTER_JOINS = {
     f"SELECT d.depot, count(*) AS n, sum(CASE WHEN kg > 9 THEN 0 ELSE 1 END) AS light {JOIN} GROUP BY 1": True,
     f"SELECT region, sum(charge) AS paid, avg(kg * least_kg) AS x, max(kg) AS most {JOIN} GROUP BY 1": True,
     f"SELECT region % 2 AS r, count(kg) AS n {JOIN} AND kg > least_kg GROUP BY 1 ORDER BY n DESC LIMIT 2": True,
-    "SELECT d.depot, region, count(*) AS n FROM s RIGHT JOIN d ON s.depot = d.depot AND kg > 3 GROUP BY ALL": True,
+    "SELECT region, count(*) AS n, d.depot FROM s RIGHT JOIN d ON s.depot = d.depot AND kg > 3 GROUP BY ALL": True,
     f"SELECT d.depot, count(s.depot) AS n {JOIN} GROUP BY 1 HAVING count(s.depot) = 0": True,
     f"SELECT region, count(*) AS n {JOIN} GROUP BY 1": False,
     f"SELECT region, sum(coalesce(kg, 5)) AS kg {JOIN} GROUP BY 1": False,
@@ -60,6 +60,7 @@ def test_an_outer_join_from_a_dimension_is_rewritten_only_if_its_rows_stay_the_s
         assert ("for its sample" in cluster.run("explain", sql, **OPTIONS)) == is_estimated, sql
         events = cluster.api.run(f"{sql} {between_cuts(3)}", every="10ms", receipt=True, **OPTIONS)
         assert not check_job(events, sql, oracle).problems, sql
+        assert final(events)["rows"] == final(cluster.api.run(sql, blocking=True, **OPTIONS))["rows"], sql
 
 
 def test_the_intervals_of_an_outer_join_pass_the_gate(cluster, tables):

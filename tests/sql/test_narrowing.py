@@ -86,7 +86,7 @@ def test_a_lone_distinct_count_narrows_and_passes_the_gate(cluster, tmp_path):
         cluster.run("table", "wait", "t")
         events = cluster.api.run(sql, seed=seed, every="10ms")
         assert not check_job(events, sql, oracle).problems
-        first, *later = (it for it in estimates(events) if it["coverage"] > 0.1)
+        first, *later = (it for it in estimates(events) if any(it["intervals"]))
         for estimate in later:
             gates[int(2 * estimate["coverage"])].add(truth, estimate)
             if estimate["coverage"] > 0.6:

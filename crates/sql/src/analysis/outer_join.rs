@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinConstraint, JoinType, NullEquality, ScalarValue};
 use datafusion::logical_expr::{
     Aggregate, Expr, Join, LogicalPlan, Operator as Op, Projection, Sort, ident, lit, when,
@@ -27,13 +27,32 @@ pub(super) fn with_facts_first(
     plan: &LogicalPlan,
     is_large: &dyn Fn(&ScanPath) -> bool,
 ) -> Result<Option<LogicalPlan>> {
-    let rewritten = plan.clone().transform_up(|node| match &node {
-        LogicalPlan::Aggregate(aggregate) if let Some(parts) = OuterJoinAggregate::of(aggregate, is_large) => {
-            Ok(Transformed::yes(parts.rewrite()?))
+    let rewritten = plan.clone().transform_down(|top| {
+        let (mut below, mut above) = (&top, Vec::new());
+        while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) = below {
+            above.insert(0, below);
+            below = below.inputs()[0];
         }
-        _ => Ok(Transformed::no(node)),
+        match below {
+            LogicalPlan::Aggregate(aggregate) if let Some(parts) = OuterJoinAggregate::of(aggregate, is_large) => {
+                let rows = in_canonical_order(stacked(&above, parts.rewrite()?)?);
+                Ok(Transformed::new(rows, true, TreeNodeRecursion::Jump))
+            }
+            _ => Ok(Transformed::no(top)),
+        }
     })?;
     Ok(rewritten.transformed.then_some(rewritten.data))
+}
+
+/// The `operators`, from the lowest, over another `input`.
+fn stacked(operators: &[&LogicalPlan], input: LogicalPlan) -> Result<LogicalPlan> {
+    operators.iter().try_fold(input, |input, &operator| with_inputs(operator.clone(), vec![input]))
+}
+
+/// Sorts by every column, as the reducers' rows would have been. So a `LIMIT` picks the same rows with or without a sample.
+fn in_canonical_order(rows: LogicalPlan) -> LogicalPlan {
+    let keys = Vec::from_iter(rows.schema().columns().into_iter().map(|column| Expr::Column(column).sort(true, false)));
+    if keys.is_empty() { rows } else { LogicalPlan::Sort(Sort { expr: keys, input: Arc::new(rows), fetch: None }) }
 }
 
 struct OuterJoinAggregate<'a> {
@@ -113,15 +132,12 @@ impl<'a> OuterJoinAggregate<'a> {
             (key, _) if place < keys => Ok(key),
             (unmatched, matched) => Ok(when(both(width).1.is_not_null(), matched).otherwise(unmatched)?),
         });
-        let input = Arc::new(named_as(&self.node.schema, columns.collect::<Result<_>>()?, LogicalPlan::Join(groups))?);
-        // Any other aggregate's groups come in the order of their keys.
-        let by_keys = self.node.schema.columns().into_iter().take(keys).map(|key| Expr::Column(key).sort(true, false));
-        Ok(LogicalPlan::Sort(Sort { expr: by_keys.collect(), input, fetch: None }))
+        named_as(&self.node.schema, columns.collect::<Result<_>>()?, LogicalPlan::Join(groups))
     }
 
     /// The aggregate of `rows` in place of the join's. Its columns, and a last one that is never NULL, get this `name` and a number.
     fn groups_of(&self, rows: LogicalPlan, name: &str) -> Result<LogicalPlan> {
-        let input = self.between.iter().try_fold(rows, |input, &plan| with_inputs(plan.clone(), vec![input]))?;
+        let input = stacked(&self.between, rows)?;
         let groups = with_inputs(LogicalPlan::Aggregate(self.node.clone()), vec![input])?;
         let columns = self.node.schema.columns().into_iter().map(Expr::Column).chain([lit(true)]);
         let named = columns.enumerate().map(|(place, column)| column.alias(format!("{name} {place}")));
