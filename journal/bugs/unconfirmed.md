@@ -27,6 +27,7 @@ These were found by reading, or seen once. None has a test yet.
 - At a load of 118 to 135 on 32 cores, a program had no refresh for 12.5 s around a slow node, and none of its work was moved. A union at 97% had none for 14.8 s: its work left a deaf node within 3 s, the recovery took 4.1 s, and the rest of the job 5.6 s ([the tenth audit](../audit/runs.md)).
 - On starved cores, with no fault left, batches to a stream in Kafka often took seconds each, for three minutes. The cause was not traced ([the tenth audit](../audit/runs.md)).
 - `make chaos` was begun on the build of 5cdc591, at a load of 130 to 210 on 32 cores, and [failed](../audit/runs.md#make-chaos): a job with large state had no refresh for 120 s. It finished later.
+- On the build of e303c87b, [12 starved clusters of `make chaos` failed](../audit/runs.md#make-chaos): nine in that way, and three because the continuous program fell behind.
 - In a run with a faked clock, three batch jobs waited 93 to 145 s for the node whose clock was wrong, and none failed. The faking may itself have stuck that node's Kafka client, but why its work was not moved was not traced.
 - `ORDER BY … LIMIT 200000 OFFSET 500000` ran out of memory alone at 256 MiB, in one of six tries. It has not been tried again.
 - A damaged file of a table of windows is never rebuilt (by reading).
@@ -71,3 +72,7 @@ beside that run, but we have not shown it to be the cause. The test and the engi
 With three of the nodes on one crowded core, four runs of the same steps each raced two to four tasks, and redid 377 to 777 chunks more than the dead node had. Those runs also moved reducers, so they are not quite that failure.
 A race discarded all that the straggler had mapped and not committed. The straggler is now asked for that first, and is waited for as long as mapping it again would take, up to 3 s.
 Both cases have passed once since. A node that sends nothing in that time still loses its chunks.
+
+`test_a_large_distinct_count_gives_up_its_thread` failed in one of seven runs on crowded cores, beside tests that spill: a wait took 1.03 s of the node's processor time, where 1 is allowed.
+Of 2,142 other waits the longest took 0.51. The node computes on two threads while a query waits for its commits, so half a second's stall of the disk would fail the test.
+Beside a large synced write, two runs' three longest waits took 0.29 to 0.53, and five of those six were mostly in writes of the job's state. None reached the limit, so the failure's cause is not shown, and the test is unchanged.
