@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
-| Wrong answers | 199 | 0 |
+| Wrong answers | 200 | 0 |
 | Crashes and hangs | 53 | 0 |
 | Security | 22 | 1 |
 | Other broken promises | 123 | 22 |
-| **All** | 434 | 23 |
+| **All** | 435 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -192,6 +192,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery in `ORDER BY` is taken for a selected column that has its name](sql-sort-subquery-taken-for-a-column.md) | fixed | new |
 | [A correlated subquery in a join's `ON` reads the wrong table, or is refused](sql-subquery-in-join-condition.md) | fixed | new |
 | [A subquery's `ORDER BY` is dropped, so that a wrapped top three is the bottom three](sql-subquery-order-dropped.md) | fixed | sql 5 |
+| [A subquery with no alias hides an outer mention of its table, so a correlation is lost](sql-subquery-without-alias-hides-an-outer-table.md) | fixed | new |
 | [`time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal](sql-time-bucket-origin.md) | fixed | sql 11 |
 | [A timestamp cast to text had a `T`, and so compared wrongly with other text](sql-timestamp-as-text-has-a-t.md) | fixed | new |
 | [`trunc` of a float to negative digits is wrong: `trunc(1e11, -11)` is 0](sql-trunc-to-negative-digits.md) | fixed | new |

@@ -10,7 +10,7 @@
 
 **Cause.** DataFusion tries `depot.name` as a field of the subquery's column before it looks at the outer tables.
 
-**Fix.** The query's tables get other names (`language/binder/table_names.rs`): at first after it had failed so, and now [beforehand](../441-binding-once.md).
+**Fix.** A query that fails so is planned again, with its tables under other names (`language/table_names.rs`).
 
 **Cost.** None.
 

@@ -36,6 +36,8 @@ def test_distinct_rows_are_sorted_by_a_selected_expression(judge, sql):
     alias="SELECT s.* FROM u s WHERE EXISTS (SELECT 1 FROM t WHERE t.k = s.k AND s <> '')",
     table="""WITH depot AS (SELECT id, 'depot' || k AS name FROM u)
         SELECT id, (SELECT count(*) FROM scans WHERE depot = depot.name) FROM depot""",
+    beside_a_struct="""SELECT id FROM (SELECT id, k, {'k': k} AS pair FROM u) z
+        WHERE EXISTS (SELECT 1 FROM (SELECT k + 1 AS z FROM t) q WHERE q.z = z.k)""",
     joined="SELECT t.id, y.id FROM t LEFT JOIN u y ON t.k = y.k AND y.id = (SELECT max(id) FROM u WHERE k = y.k)",
 )
 def test_an_outer_table_may_have_the_name_of_a_subquery_s_column(judge, sql):

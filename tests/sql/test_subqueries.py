@@ -180,6 +180,8 @@ def test_edge_of_the_syntax_is_answered_or_refused_as_in_duckdb(judge, sql):
     no_member="SELECT * FROM (SELECT id + 1 AS id FROM t) WHERE id NOT IN (SELECT id FROM u)",
     using="SELECT id FROM (SELECT min(id) AS id FROM t) JOIN u USING (id)",
     product="SELECT u.id FROM (SELECT max(id) AS id FROM t), u",
+    replaced="SELECT id FROM (SELECT * REPLACE (id + 1 AS id) FROM t) WHERE id IN (SELECT id FROM u)",
+    merged="SELECT id FROM (SELECT * FROM (SELECT id FROM t) a FULL JOIN u USING (id)) WHERE id IN (SELECT id FROM t)",
 )
 def test_subquery_without_an_alias_may_share_a_column_s_name(judge, sql):
     judge.check(sql)
@@ -192,6 +194,22 @@ def test_subquery_without_an_alias_may_share_a_column_s_name(judge, sql):
 )
 def test_using_column_of_a_subquery_without_an_alias_can_be_filtered(judge, sql):
     judge.check(sql)
+
+
+@cases(
+    exists="SELECT id FROM t WHERE EXISTS (SELECT 1 FROM (SELECT id FROM t) WHERE id > t.id)",
+    total="SELECT id, (SELECT count(*) FROM (SELECT * FROM t) WHERE k = t.k) AS n FROM t",
+    groups="SELECT id FROM t WHERE id = (SELECT max(id) FROM (SELECT k, max(id) id FROM t GROUP BY k) WHERE k = t.k)",
+    beside="SELECT t.id FROM (SELECT id FROM t WHERE id < 3), t",
+)
+def test_a_subquery_without_an_alias_does_not_hide_an_outer_table(judge, sql):
+    judge.check(sql)
+
+
+def test_a_table_may_be_named_through_a_subquery_without_an_alias(judge):
+    rest = "FROM (SELECT id, k + 1 AS k FROM t) WHERE k > (SELECT min(k) FROM u) ORDER BY id"
+    judge.check(f"SELECT id {rest}")
+    assert judge.ask(f"SELECT t.* {rest}") == judge.ask(f"SELECT id {rest}")
 
 
 def test_a_total_in_a_correlated_subquery_may_be_within_not_in(judge):

@@ -137,14 +137,6 @@ impl Catalog {
         Some(source.table.schema().fields().get(source.schema.index_of(column).ok()?)?.name())
     }
 
-    pub(super) fn type_of(&self, table: &str, column: &str) -> Option<&DataType> {
-        Some(self.sources.get(table)?.schema.field_with_name(column).ok()?.data_type())
-    }
-
-    pub(super) fn column_types(&self) -> impl Iterator<Item = &DataType> {
-        self.sources.values().flat_map(|source| source.schema.fields()).map(|field| field.data_type())
-    }
-
     /// The names of the tables' columns that `*` leaves out.
     pub(super) fn hidden_columns(&self) -> Vec<&String> {
         let last = self.sources.values().flat_map(|source| source.table.schema().fields().last());

@@ -3,7 +3,7 @@
 //! The walk works out the columns of each `FROM` from the catalog and the text. With those it spells out what DataFusion
 //! would not resolve, or would resolve otherwise than DuckDB: [`aliases`] in `WHERE` and in later columns, `*` over
 //! merged columns, `COLUMNS`, sort keys that an alias hides, and the [`spellings`] of `UNPIVOT`'s names. It also finds the
-//! [`clashes`] between names that DataFusion would confuse, so a query is planned only once.
+//! [`clashes`] between names that DataFusion would confuse.
 //!
 //! Invariant: the binder never decides that a name is unknown. It leaves such a name for the planner to report.
 
@@ -13,7 +13,6 @@ mod names;
 mod spellings;
 mod stars;
 mod subquery_numbers;
-mod table_names;
 
 use std::collections::HashSet;
 
@@ -39,7 +38,8 @@ use crate::semantics::distinct_names;
 pub(super) fn plan(mut statement: Statement, written: &WrittenAliases, catalog: &Catalog) -> Result<LogicalPlan> {
     let (mut bound, clashes) = bind(statement.clone(), written, catalog)?;
     // Binding writes out the names of tables, so it starts afresh if those change.
-    if clashes.cure(&mut statement, catalog) {
+    if clashes.need_aliases() {
+        selects::name_all(&mut statement);
         bound = bind(statement, written, catalog)?.0;
     }
     text_limits::check_tree(&bound)?;
@@ -163,6 +163,7 @@ impl Binder<'_> {
             columns.extend(self.joined(tables, &columns)?);
         }
         self.clashes.note_from(&columns);
+        self.clashes.note_stars(select, &columns);
         let earlier_subqueries = self.bound_subqueries;
         stars::check_replacements(select, &columns)?;
         if self.qualifies_columns(select, order.as_deref()) {

@@ -31,7 +31,7 @@ pub(super) fn selected_by(select: &Select, all: &[Column]) -> Vec<Column> {
         }
         _ => star_in(item, all).map_or_else(Vec::new, |(star, shown)| {
             let respelled = |column: &Column| match replaced_in(star).find(|name| name.value == column.name) {
-                Some(name) => column.clone().with_spans(named_by(name, all).spans),
+                Some(name) => named_by(name, all),
                 None => column.clone(),
             };
             shown.into_iter().map(respelled).collect()
@@ -72,7 +72,10 @@ pub(super) fn expand_columns(select: &mut Select, all: &[Column], catalog: &Cata
 }
 
 /// If `item` is a `*`, its options and the columns that it shows.
-fn star_in<'a>(item: &'a SelectItem, all: &'a [Column]) -> Option<(&'a WildcardAdditionalOptions, Vec<&'a Column>)> {
+pub(super) fn star_in<'a>(
+    item: &'a SelectItem,
+    all: &'a [Column],
+) -> Option<(&'a WildcardAdditionalOptions, Vec<&'a Column>)> {
     let (table, star) = match item {
         SelectItem::Wildcard(star) => (None, star),
         SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), star) => {

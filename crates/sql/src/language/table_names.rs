@@ -8,8 +8,8 @@ use datafusion::sql::sqlparser::ast::{
     TableFactor, VisitorMut,
 };
 
-use crate::language::using;
-use crate::language::walk::walk_mut;
+use super::using;
+use super::walk::walk_mut;
 
 /// The query's own names are in lower case, so none begins with this.
 const PREFIX: &str = "TABLE_";
