@@ -180,6 +180,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_ordered_aggregates.py::test_a_list_of_over_a_gibibyte_is_refused` was a case that demanded the message of the lists' limit, but its rows can meet the node's memory limit first, as they did in one run. It now accepts either refusal, and a unit test in `aggregate/collections.rs` demands that message for the same list. Second reader, by reading: as strict, taken together. An answer or a crash still fails, and the unit test demands the message for the same 2,880,000 values of 400 bytes. Only that this message reaches a client is no longer certain to be checked.
 - `tests/sql/test_builtins.py::test_a_rarer_value_is_duckdbs` was an expected failure, and is now three ordinary tests with more cases. Two demand DuckDB's values. For `date_diff(day, a, b)` beside a column of text, the third demands a refusal with advice, where it demanded DuckDB's value. Second reader, by reading: right, since a refusal replaces a wrong value, and the uses that have one meaning are still checked.
 - `tests/faults/test_slow_planning.py`, `tests/sql/test_row_order.py::test_the_first_rows_of_a_sorted_outer_join_need_little_memory` and two cases of `tests/sql/test_window_memory.py` lose their marks, with the same limits and workloads. A new expected failure keeps [what is left of the last](sql-window-over-groups-or-a-second-table-is-held-whole.md). Second reader, by reading: stricter. Only the marks went, and the queries, rows, memory and assertions are the same.
+- The last case of `tests/sql/test_window_memory.py` loses its mark too. Second reader: stricter, with the same query, rows, memory and assertion, and it passes.
 - `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Second reader, by reading: reversed by decision, and as strict. It adds that nothing runs twice. Only the old build's name in the message is no longer checked, and no test now has a client resubmit after `build_changed`.
 - `crates/storage/src/streams/tests`: `Stream::pin` is now `advance_pin`, which [makes no pin](streams-retention-waits-for-a-lasting-coordinator.md). The test of expiry first pins with `pin_from`. That of forgetting demanded an error for a released job's pin below the floor, and now demands that such a job gets no pin even above it. Awaiting a second reader.
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Second reader, by reading: as strict.
