@@ -181,7 +181,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_builtins.py::test_a_rarer_value_is_duckdbs` was an expected failure, and is now three ordinary tests with more cases. Two demand DuckDB's values. For `date_diff(day, a, b)` beside a column of text, the third demands a refusal with advice, where it demanded DuckDB's value. Second reader, by reading: right, since a refusal replaces a wrong value, and the uses that have one meaning are still checked.
 - `tests/faults/test_slow_planning.py`, `tests/sql/test_row_order.py::test_the_first_rows_of_a_sorted_outer_join_need_little_memory` and two cases of `tests/sql/test_window_memory.py` lose their marks, with the same limits and workloads. A new expected failure keeps [what is left of the last](sql-window-over-groups-or-a-second-table-is-held-whole.md). Second reader, by reading: stricter. Only the marks went, and the queries, rows, memory and assertions are the same.
 - `tests/faults/test_rolling_upgrade.py::test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again` demanded `build_changed`, and that the command submit the job again. [The cluster now does that](../312-starting-a-job-again.md). It demands the same output, one failed job and one finished, and that the new build map every chunk. The next test demands the former error of a job with a receipt. Second reader, by reading: reversed by decision, and as strict. It adds that nothing runs twice. Only the old build's name in the message is no longer checked, and no test now has a client resubmit after `build_changed`.
-- `crates/storage/src/streams/tests`: `Stream::pin` is now `advance_pin`, which [makes no pin](streams-retention-waits-for-a-lasting-coordinator.md). The test of expiry first pins with `pin_from`. That of forgetting demanded an error for a released job's pin below the floor, and now demands that such a job gets no pin even above it. Awaiting a second reader.
+- `crates/storage/src/streams/tests`: `Stream::pin` is now `advance_pin`, which [makes no pin](streams-retention-waits-for-a-lasting-coordinator.md). The test of expiry first pins with `pin_from`. That of forgetting demanded an error for a released job's pin below the floor, and now demands that such a job gets no pin even above it. Second reader: as strict. A pin starts at the floor and only rises, so the case that was refused cannot arise, and the test of expiry demands the same rows.
 - `crates/storage/src/streams/tests/revisions.rs`: its two tests of expiry give the writer a monotonic time beside the date, and the first gives it a reading at the start. No assertion changed. Second reader, by reading: as strict.
 - `tests/api/test_views.py::test_a_user_who_keeps_replacing_a_table_holds_a_bounded_part_of_the_store` loses its mark, allows no refusal, and reads the last table. `tests/faults/test_upgrades.py` shares its checks between formats 4 and 5, and leaves out a source's `as_of`, which format 4 lacked. Second reader, by reading: stricter, and as strict.
 - `tests/sql/test_everyday.py::test_a_value_that_is_picked_is_marked_as_so_far`: it demanded that `regr_slope` be a value so far, and now demands that it is not. The next test but one demands its interval, and `test_kinds_of_interval.py` holds that to the gate. Second reader, by reading: as strict. The set of values so far must still match exactly, and the slope now needs an interval.
@@ -194,10 +194,11 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_limits.py::test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes`: [spilled pages are now smaller](../330-sparse-pages.md), so its 12 MiB of disk were never short, and it failed its own check of that. It has 7 MiB, and the same demands. In four runs each, the job finished with 6, 7 and 8 MiB after at least 296, 132 and 50 evictions, and with 10 MiB after none. A second reader found it as strict: the job has less room, and must still evict, finish exactly and free all that it held. Only 6 to 8 MiB are known to serve, so any change to a page's size needs this measured again, as does the 8 MiB case of the test after it.
 - `tests/faults/test_isolation.py::test_random_greedy_queries_harm_only_themselves`: none of seeds 6 to 11 was too much for the cluster any more, so it failed its own check of that. It runs the same six, and then further seeds until one is. The demands are the same. Second reader, by reading: as strict about harm, since no seed is dropped or repeated and each must do none. The check that some query reaches a limit now has up to 24 seeds, where it had six.
 - `tests/audit/batch/check.py::accepted_at` took a refused submit for an accepted one, so P33 failed on a right refusal. It now ignores a `done` that was refused. Second reader, by reading: right, and as strict. A refusal still needs its excuse, and still fails after any 200, event or answer. The error planted for P33 has not been run.
-- `tests/api/test_python.py::test_ctrl_c_stops_the_job_and_spares_the_engine` failed once in CI, where the job ran to its end. Its loop slept for 600 s at a time, and Python raises a signal that arrives just as a sleep begins only once it ends. A script without Firstlight showed that in 4 of 300 tries on one core. The loop now sleeps 0.1 s at a time, with the same demand. It awaits a second reader.
-- `tests/api/test_commands.py` and `test_shell.py::test_ctrl_c_keeps_the_estimate_and_the_shell` demanded that a shared cluster run no job at all, and have one line with `endless` in its list of tables. An earlier test's job, or the retry of a sample's build, could fail them. They first end the jobs that users have left, and then demand that no user's job runs. Awaiting a second reader.
-- `tests/faults/test_large_state.py::test_refreshes_that_add_little_to_the_state_are_the_answers_for_their_cuts` needs two estimates, and had three. Its job also pauses between cuts, with the same query and checks. Awaiting a second reader.
-- `tests/conftest.py`: the shared clusters, whose nodes no test harms, [live in memory](../460-what-the-tests-waited-for.md). Every cluster that a test starts stays on the disk. Awaiting a second reader.
-- `tests/faults/chaos/faults.py::kill_during_recovery` gave up once, although three clients had been told of a recovery that lasted 4 to 6 s. It looked only after it had dealt with the first victim's folder. It now does that after the second kill, with the same victims, folders and demands. Awaiting a second reader.
-- `tests/faults/test_crowd.py`, the two queries of `test_sample_faults.py::test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample` and `tests/api/test_postgres.py::test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port` raced the end of a job of a few seconds or less. Its last twentieth now waits until the fault has struck. The filters, the moment of the fault and the checks are the same. Awaiting a second reader.
-- `tests/faults/test_spreading.py::test_a_busy_node_passes_submits_to_each_member_in_turn` has no fault, and demands exact turns, which a node that is briefly overdue rightly misses. Its nodes have `--timeout-scale=50`. The gate of `tests/sql/test_within_keys.py` gives each job a seed, as the other gates do. Awaiting a second reader.
+- `tests/api/test_python.py::test_ctrl_c_stops_the_job_and_spares_the_engine` failed once in CI, where the job ran to its end. Its loop slept for 600 s at a time, and Python raises a signal that arrives just as a sleep begins only once it ends. A script without Firstlight showed that in 4 of 300 tries on one core. The loop now sleeps 0.1 s at a time, with the same demand. Second reader: as strict. The signal still finds the script in the loop's body, which still lasts 600 s, and the job must still be stopped.
+- `tests/api/test_commands.py` and `test_shell.py::test_ctrl_c_keeps_the_estimate_and_the_shell` demanded that a shared cluster run no job at all, and have one line with `endless` in its list of tables. An earlier test's job, or the retry of a sample's build, could fail them. They first end the jobs that users have left, and then demand that no user's job runs. Second reader: as strict. Only the cluster's own jobs are left out, and jobs are ended before the command that is tested, never after it.
+- `tests/faults/test_large_state.py::test_refreshes_that_add_little_to_the_state_are_the_answers_for_their_cuts` needs two estimates, and had three. Its job also pauses between cuts, with the same query and checks. Second reader: as strict. It still recomputes at least two receipts.
+- `tests/conftest.py`: the shared clusters, whose nodes no test harms, [live in memory](../460-what-the-tests-waited-for.md). Every cluster that a test starts stays on the disk. Second reader: as strict. No test of those clusters can tell whether a sync reached a disk.
+- `tests/faults/chaos/faults.py::kill_during_recovery` gave up once, although three clients had been told of a recovery that lasted 4 to 6 s. It looked only after it had dealt with the first victim's folder. It now does that after the second kill, with the same victims, folders and demands. Second reader: as strict, by reading. The second kill comes sooner, the folders are drawn in the same order, and both nodes still restart together.
+- `tests/faults/test_crowd.py`, the two queries of `test_sample_faults.py::test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample` and `tests/api/test_postgres.py::test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port` raced the end of a job of a few seconds or less. Its last twentieth now waits until the fault has struck. The filters, the moment of the fault and the checks are the same. Second reader: as strict. The job is now sure to be running at the fault, and is released before anything has recovered. The program in `test_sample_faults.py` is not held.
+- `tests/faults/test_spreading.py::test_a_busy_node_passes_submits_to_each_member_in_turn` has no fault, and demands exact turns, which a node that is briefly overdue rightly misses. Its nodes have `--timeout-scale=50`. The gate of `tests/sql/test_within_keys.py` gives each job a seed, as the other gates do. Second reader: both are as strict. The tests of faults beside the first keep the usual timeouts, and the gate (read, not run) has a different seed for each run.
+- `tests/streams/test_altering.py::test_retention_goes_on_while_a_continuous_querys_coordinators_keep_changing` is now `test_retention_does_not_wait_for_a_continuous_querys_new_coordinator_to_last`. Its kill [raced the cut after the window](streams-retention-waits-for-a-lasting-coordinator.md), so it allowed two coordinators 15 s each. It now waits for that cut, and allows one coordinator 30 s, with the same stream, query and demands. It fails on the build before the fix. Awaiting a second reader.

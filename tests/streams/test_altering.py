@@ -8,7 +8,18 @@ import pytest
 import firstlight
 from support import streams
 from support.api import RefusedError
-from support.live_stream import SCHEMA, SECONDS, eventually, record, restart_every_node, send, state, stream, windows
+from support.live_stream import (
+    SCHEMA,
+    SECONDS,
+    events,
+    eventually,
+    record,
+    restart_every_node,
+    send,
+    state,
+    stream,
+    windows,
+)
 from support.streams import post, rows, status, wait_for_records, watermark_s
 from support.terminal import Terminal
 from support.windows import Follower, Judge, new_stream
@@ -148,16 +159,22 @@ def test_at_a_terminal_a_drop_asks_before_it_deletes_records(tmp_path):
             assert len(json.loads(cluster.api.text("GET", "/v1/streams"))) == streams_left
 
 
-def test_retention_goes_on_while_a_continuous_querys_coordinators_keep_changing(tmp_path):
+def test_retention_does_not_wait_for_a_continuous_querys_new_coordinator_to_last(tmp_path):
+    """A coordinator moves its job's pin at its first cut, and not again for 60 s. The retention looks every 10 s."""
     with stream(tmp_path, "10s", SMALL, partitions=1, idle="1s", retention="1s") as cluster:
         job = cluster.api.submit(f"SELECT id FROM {SECONDS}", since="start")
         send(cluster, record(time.time(), 1))
         assert eventually(lambda: [it["rows"] for it in windows(cluster, job)] == [[{"id": 1}]])
         wait_for_records(cluster, "s", 1)
+        watermarks = set()
 
-        def expires_under_a_new_coordinator() -> bool:
-            restart_every_node(cluster)
-            return eventually(lambda: rows(cluster, "SELECT id FROM s") == [], 15)
+        def has_cut_since_the_window() -> bool:
+            shown = [it for it in events(cluster, job) if it["type"] == "provisional" and it["published"]]
+            watermarks.update(it["watermark"] for it in shown)
+            return len(watermarks) > 1
 
-        assert eventually(expires_under_a_new_coordinator, 30)
+        # Until then, a successor would need the record to rebuild the cut that it inherits.
+        assert eventually(has_cut_since_the_window)
+        restart_every_node(cluster)
+        assert eventually(lambda: rows(cluster, "SELECT id FROM s") == [], 30)
         assert state(cluster, job) == ("running", None)
