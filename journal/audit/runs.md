@@ -1081,14 +1081,15 @@ A quiet machine, later commits, 3 or 4 of the 27 kinds of fault in each batch ru
 ### The build of e303c87b
 
 **It did not pass. Of 15 clusters, 12 gave up a wait of 120 s, one met an error of the test, and two were ended early.** 276 faults were struck, of
-the 1,000. No judged answer was wrong. The load was mostly 150 to 370 on 32 cores, so no cluster had all of its cores. Seeds from 48042 on were single
+the 1,000. No answer was wrong in the 13 records that were judged, with 21,847 estimates recomputed.
+The load was mostly 150 to 370 on 32 cores, so no cluster had all of its cores. Seeds from 48042 on were single
 clusters, begun after the first had failed; 48140 and 48150 had four cores in place of two. No seed was run twice.
 
 | Command | Seed | Cores that it got | Faults | How it ended |
 | --- | --- | ---: | ---: | --- |
 | 1 | 48010, 48011, 48012, 48013 | 0.5 to 0.9 | 31, 53, 12, 18 | large state, all four |
 | 2, samples | 48020 | 1.0 | 4 | large state |
-| | 48021 | 1.0 | 51 | The auditor ended it by killing a node, during what turned out to be its last fault. |
+| | 48021 | 1.0 | 51 | The auditor ended it by killing a node, during what turned out to be its last fault. Time ran out while it was being judged. |
 | 3, Kafka | 48030 | about 1 | 9 | large state |
 | | 48031 | 2.0 | 27 | The auditor ended it, by killing a node. |
 | | 48130 | 1.9 | 41 | large state |
@@ -1099,7 +1100,7 @@ clusters, begun after the first had failed; 48140 and 48150 had four cores in pl
 
 A run that ends early makes no check of leaks, of the stream's table or of windows' values.
 
-- **Large state.** A job had no refresh for 120 s. Eight of the nine had one reducer, and the logs show that at least seven finished later. Alone, on five nodes
+- **Large state.** A job had no refresh for 120 s. Eight of the nine had one reducer, and the logs show that eight finished later. Alone, on five nodes
   of 48 MiB, that query of 600,000 rows took 11 to 16 s of CPU in three runs, of which 7 to 11 were its reducer's node's. It took 2.8 s with
   `--blocking`, and 1.9 s on nodes of 1 GiB. The release took 13 and 15 s, so this is not new. The profile is led by allocation and the decoding of spilled
   pages, so each estimate probably reads all the state again. With a tenth of a core for each node, shared with other jobs, that is minutes.
