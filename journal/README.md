@@ -61,6 +61,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
+- 410 [Refusing by cost](410-refusing-by-cost.md)
 
 ## SQL, state and programs
 
@@ -211,6 +212,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 363 [Limiting the planner by work](363-limiting-the-planner-by-work.md)
 - 440 [One planner](440-one-planner.md)
 - 441 [Binding once](441-binding-once.md)
+- 442 [Four slow queries](442-four-slow-queries.md)
 
 ## Tests and audits
 
