@@ -202,6 +202,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/chaos/faults.py::kill_during_recovery` gave up once, although three clients had been told of a recovery that lasted 4 to 6 s. It looked only after it had dealt with the first victim's folder. It now does that after the second kill, with the same victims, folders and demands. Second reader: as strict, by reading. The second kill comes sooner, the folders are drawn in the same order, and both nodes still restart together.
 - `tests/faults/test_crowd.py`, the two queries of `test_sample_faults.py::test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample` and `tests/api/test_postgres.py::test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port` raced the end of a job of a few seconds or less. Its last twentieth now waits until the fault has struck. The filters, the moment of the fault and the checks are the same. Second reader: as strict. The job is now sure to be running at the fault, and is released before anything has recovered. The program in `test_sample_faults.py` is not held.
 - `tests/faults/test_spreading.py::test_a_busy_node_passes_submits_to_each_member_in_turn` has no fault, and demands exact turns, which a node that is briefly overdue rightly misses. Its nodes have `--timeout-scale=50`. The gate of `tests/sql/test_within_keys.py` gives each job a seed, as the other gates do. Second reader: both are as strict. The tests of faults beside the first keep the usual timeouts, and the gate (read, not run) has a different seed for each run.
-- `tests/streams/test_altering.py::test_retention_goes_on_while_a_continuous_querys_coordinators_keep_changing` is now `test_retention_does_not_wait_for_a_continuous_querys_new_coordinator_to_last`. Its kill [raced the cut after the window](streams-retention-waits-for-a-lasting-coordinator.md), so it allowed two coordinators 15 s each. It now waits for that cut, and allows one coordinator 30 s, with the same stream, query and demands. It fails on the build before the fix. Awaiting a second reader.
+- `tests/streams/test_altering.py::test_retention_goes_on_while_a_continuous_querys_coordinators_keep_changing` is now `test_retention_does_not_wait_for_a_continuous_querys_new_coordinator_to_last`. Its kill [raced the cut after the window](streams-retention-waits-for-a-lasting-coordinator.md), so it allowed two coordinators 15 s each. It now waits for that cut, and allows one coordinator 30 s, with the same stream, query and demands. It fails on the build before the fix. Second reader, by reading: as strict, since 30 s is still half of the wait that the bug imposed.
 - `every_pair_compares_as_in_arrow` went with its kernel, and `crates/sql/src/operators/vectorised/tests.rs` tests [the new one](../421-queries-that-we-had-not-tuned.md). Second reader, by reading: stricter. It has the same sliced columns and extremes, and adds equality, constants and decimals. It lacks 2³², but the least integer also differs from zero only in its upper half.
 - `a_chunk_of_few_rows_does_not_read_all_of_a_large_dictionary` takes every row by its number, since `Column::all` is gone. `any_rows_of_any_type_come_back_bit_for_bit` and `tests/sql/test_packed_columns.py` only gain cases. Second reader, by reading: as strict, and stricter.
