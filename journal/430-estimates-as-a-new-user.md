@@ -17,6 +17,9 @@ All runs shared four cores, on a machine at a load of 100 to 370, so they count 
 Both rewrites share the flag of merged aggregates, so the stored format is the same. Of 92 random outer joins that were rewritten, all had the right rows, but 20 had another order than
 with `--blocking`, since the groups were sorted by their keys. They are now sorted by the answer's columns, and none differs.
 
+The review found two more faults in that rewrite. The coordinator joins the groups and cannot spill them, so the top ten of 2 million customers ran out of memory on nodes of 512 MiB, where stages took 2 s.
+And the order still differed from `--blocking` under a later join, union, `unnest` or `PARTITION BY`. Those queries, and any that may have over 100,000 groups, are now left as written.
+
 **Distinct counts** run as two aggregates, so each inner group must say whether it is retired. Observing that, as other aggregates do, took 2.5 times the CPU. A set is not changed by a repeat, so a
 block now gives its sampled rows again, and each group counts the blocks that showed it. A receipt could not follow that, and with 7 million keys it still doubles the cost. So neither narrows: the limit is 4 million, or none with `--until-error`.
 

@@ -24,7 +24,7 @@ TABLES = {
 JOIN = "FROM d LEFT JOIN s ON s.depot = d.depot"
 #: The facts count as large.
 OPTIONS = {"small_rows": 1000}
-#: Whether each is estimated. The others would have other rows if they were rewritten.
+#: Whether each is estimated. The others would have other rows if they were rewritten, or another order.
 OUTER_JOINS = {
     f"SELECT d.depot, count(*) AS n, sum(CASE WHEN kg > 9 THEN 0 ELSE 1 END) AS light {JOIN} GROUP BY 1": True,
     f"SELECT region, sum(charge) AS paid, avg(kg * least_kg) AS x, max(kg) AS most {JOIN} GROUP BY 1": True,
@@ -35,6 +35,10 @@ OUTER_JOINS = {
     f"SELECT region, sum(coalesce(kg, 5)) AS kg {JOIN} GROUP BY 1": False,
     f"SELECT d.depot, count(*) AS n {JOIN} AND kg > least_kg GROUP BY 1": False,
     f"SELECT d.depot, kg, count(*) AS n {JOIN} GROUP BY ALL": False,
+    f"SELECT region, sum(kg) AS kg {JOIN} GROUP BY 1 UNION ALL SELECT 9, 9": False,
+    f"SELECT region, unnest([sum(kg), count(kg)]) AS n {JOIN} GROUP BY 1": False,
+    f"SELECT n, depot FROM d LEFT JOIN (SELECT region, count(kg) AS n {JOIN} GROUP BY 1) USING (region)": False,
+    f"SELECT count(kg) AS n, rank() OVER (PARTITION BY region % 2 ORDER BY region) AS r {JOIN} GROUP BY region": False,
 }
 
 
@@ -61,6 +65,16 @@ def test_an_outer_join_from_a_dimension_is_rewritten_only_if_its_rows_stay_the_s
         events = cluster.api.run(f"{sql} {between_cuts(3)}", every="10ms", receipt=True, **OPTIONS)
         assert not check_job(events, sql, oracle).problems, sql
         assert final(events)["rows"] == final(cluster.api.run(sql, blocking=True, **OPTIONS))["rows"], sql
+
+
+def test_an_outer_join_with_too_many_groups_for_one_node_keeps_its_stages(cluster, tmp_path):
+    rows = data.select("SELECT i::INT AS depot, (i % 5)::INT AS region FROM range(110000) r(i)")
+    cluster.add_table("many", data.write_parquet_folder(tmp_path / "many", rows, 10000).path)
+    rows = data.select("SELECT (i % 9)::INT AS depot FROM range(130000) r(i)")
+    cluster.add_sampled_table("facts", data.write_parquet_folder(tmp_path / "facts", rows, 4000), "1/12")
+    for key, is_rewritten in {"region": True, "many.depot": False}.items():
+        sql = f"SELECT {key}, count(facts.depot) FROM many LEFT JOIN facts ON facts.depot = many.depot GROUP BY 1"
+        assert ("for its sample" in cluster.run("explain", sql, small_rows=120000)) == is_rewritten, sql
 
 
 def test_the_intervals_of_an_outer_join_pass_the_gate(cluster, tables):

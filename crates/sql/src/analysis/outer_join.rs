@@ -18,9 +18,13 @@ use firstlight_compute::aggregate::Function;
 
 use super::sample_key::{calls_of, has_grouping_sets};
 use crate::error::Result;
+use crate::operators::cardinality::Cardinality;
 use crate::operators::lineage::{Lineage, columns_of};
-use crate::operators::{Operator, ScanPath, named_as, with_inputs};
+use crate::operators::{Operator, ScanPath, named_as, shared_partition_keys, with_inputs};
 use crate::semantics::can_fail;
+
+/// The coordinator joins and sorts the groups, and cannot spill them as stages can.
+const GROUPS_MAX: f64 = 1e5;
 
 /// The rewritten `plan`, if it has such an aggregate of a table that `is_large`.
 pub(super) fn with_facts_first(
@@ -34,14 +38,26 @@ pub(super) fn with_facts_first(
             below = below.inputs()[0];
         }
         match below {
-            LogicalPlan::Aggregate(aggregate) if let Some(parts) = OuterJoinAggregate::of(aggregate, is_large) => {
-                let rows = in_canonical_order(stacked(&above, parts.rewrite()?)?);
+            LogicalPlan::Aggregate(aggregate)
+                if let Some(parts) = OuterJoinAggregate::of(aggregate, is_large)
+                    && let Some(groups) = parts.rewrite()? =>
+            {
+                let rows = in_canonical_order(stacked(&above, groups)?);
                 Ok(Transformed::new(rows, true, TreeNodeRecursion::Jump))
             }
+            _ if has_another_order_in_stages(below) => Ok(Transformed::new(top, false, TreeNodeRecursion::Jump)),
             _ => Ok(Transformed::no(top)),
         }
     })?;
     Ok(rewritten.transformed.then_some(rewritten.data))
+}
+
+/// The query as written runs in stages, and its rows' order must not change once its table has a sample.
+fn has_another_order_in_stages(operator: &LogicalPlan) -> bool {
+    match operator {
+        LogicalPlan::Window(window) => !shared_partition_keys(window).is_empty(),
+        other => matches!(other, LogicalPlan::Join(_) | LogicalPlan::Union(_) | LogicalPlan::Unnest(_)),
+    }
 }
 
 /// The `operators`, from the lowest, over another `input`.
@@ -107,19 +123,26 @@ impl<'a> OuterJoinAggregate<'a> {
         all_suit.then_some(OuterJoinAggregate { node, between, join, dimension })
     }
 
-    fn rewrite(&self) -> Result<LogicalPlan> {
+    /// `None` if the dimension may have too many groups.
+    fn rewrite(&self) -> Result<Option<LogicalPlan>> {
         let schema = &self.join.schema;
         let padded = schema.columns().into_iter().zip(schema.fields()).map(|(column, field)| {
             let is_own = self.dimension.schema().has_column(&column);
             Ok(if is_own { Expr::Column(column) } else { lit(ScalarValue::try_from(field.data_type())?) })
         });
         let alone = named_as(schema, padded.collect::<Result<_>>()?, self.dimension.clone())?;
+        let unmatched = self.groups_of(alone, "unmatched")?;
+        let Cardinality { rows, unfiltered_rows, most_rows, .. } = Cardinality::of(&unmatched);
+        let most_groups = if most_rows.is_finite() { most_rows } else { rows.max(unfiltered_rows) };
+        if most_groups > GROUPS_MAX {
+            return Ok(None);
+        }
         let inner = LogicalPlan::Join(Join { join_type: JoinType::Inner, ..self.join.clone() });
 
         let (keys, width) = (self.node.group_expr.len(), self.node.schema.fields().len());
         let both = |place: usize| (ident(format!("unmatched {place}")), ident(format!("matched {place}")));
         let groups = Join::try_new(
-            Arc::new(self.groups_of(alone, "unmatched")?),
+            Arc::new(unmatched),
             Arc::new(self.groups_of(inner, "matched")?),
             (0..keys).map(both).collect(),
             None,
@@ -132,7 +155,7 @@ impl<'a> OuterJoinAggregate<'a> {
             (key, _) if place < keys => Ok(key),
             (unmatched, matched) => Ok(when(both(width).1.is_not_null(), matched).otherwise(unmatched)?),
         });
-        named_as(&self.node.schema, columns.collect::<Result<_>>()?, LogicalPlan::Join(groups))
+        named_as(&self.node.schema, columns.collect::<Result<_>>()?, LogicalPlan::Join(groups)).map(Some)
     }
 
     /// The aggregate of `rows` in place of the join's. Its columns, and a last one that is never NULL, get this `name` and a number.
