@@ -1,6 +1,7 @@
 """SQL means what it means in DuckDB: in the exact answer, and in the receipts of early ones."""
 
 import re
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -153,14 +154,19 @@ def test_now_is_one_moment_for_the_whole_job(cluster, oracle):
         SELECT CASE WHEN id >= 0 THEN now() ELSE placed END AS mapped, now() AS finished, count(*) AS n
         FROM orders GROUP BY 1"""
 
+    # The cluster's clock is early by the delay of a peer's reply, for which a node waits this long.
+    lag = timedelta(milliseconds=300)
+
     def moment() -> datetime:
         before = datetime.now(UTC)
         events = cluster.api.run(sql, every="10ms")
         [shown] = {row[name] for answer in answers(events) for row in answer["rows"] for name in ("mapped", "finished")}
-        assert before - timedelta(milliseconds=1) <= datetime.fromisoformat(shown) <= datetime.now(UTC)
+        assert before - lag <= datetime.fromisoformat(shown) <= datetime.now(UTC)
         return datetime.fromisoformat(shown)
 
-    assert moment() < moment()
+    first = moment()
+    time.sleep(lag.total_seconds())
+    assert first < moment()
 
 
 REFUSALS = {
