@@ -49,6 +49,8 @@ These were found by reading, or seen once. None has a test yet.
 - A lone `count(DISTINCT id)` with no `GROUP BY` did not narrow after the sample.
 - In two noisy pairs of runs under 80 analysts, this build ended half as many jobs as the release: 9 and 7, against 18 and 13. The cause was not traced.
 - A reducer that waits for a paced slice's turn may be judged `slow_shuffle` for it.
+- A top-k by a small id shows values so far, with no intervals, but its `EXPLAIN` still says "Estimated" (seen once).
+- A `CASE` in another's first `WHEN` is evaluated twice at each level if a guarded branch fails. Ten levels took 3.6 s on a lightly optimised build, against the release's 1.4 s.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
