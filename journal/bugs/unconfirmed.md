@@ -64,7 +64,11 @@ In [the seventeenth audit](../audit/runs.md), at a load of 131, a program went 1
 death of all nodes. The sixteenth saw the same. It has not been tried on a quiet machine.
 
 **Open:** on 400 machines under the full load, three etcd members of 2 cores each ran out of CPU, and the cluster had not recovered 7 minutes later. It was seen once, and has no test.
-Watches and lost leases now ease off, but that has not been tried at this size, and [the first cause is not proved](../213-an-etcd-that-stayed-overloaded.md).
+Watches and lost leases now ease off, but no overload has been tried at this size, and [the first cause is not proved](../213-an-etcd-that-stayed-overloaded.md).
+Members of 4 cores bore [the last run](../402-the-last-run-on-400-machines.md), with the loss and return of 40 nodes, on at most 0.71 cores over a day.
+
+In that run, with no fault, a heavy job went 40 s without a refresh after four nodes' reducers were moved, and a sequencer stalled for about 5 s on a mostly idle machine.
+Heavy jobs also took a third longer than in the run before, which had other machines. Every answer was right. [None of the three was traced](../402-the-last-run-on-400-machines.md#the-other-misses), and none has a test.
 
 `test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping[and a survivor pauses]` failed once in a full run: 698 chunks were mapped twice, where 581 are allowed.
 The answer was right. The log shows three of its eight nodes judged starved, and one of them raced after the kill, which would explain the excess. A build ran at idle priority
