@@ -87,7 +87,7 @@ One partition was rebuilt, and 62 chunks were mapped again. The longest gap was 
 
 | Miss | Seen |
 | --- | --- |
-| Heavy jobs were slower | On days 1 and 2, 20 finished, in a median of 47 s, against 28 in 36 s. They were queued for less of their time, 19% against 26%, and the machines were more idle, 44% against 38%. So they seem to wait more, and not to compute more. That was not traced. |
+| Heavy jobs were slower | On days 1 and 2, 20 finished, in a median of 47 s, against 28 in 36 s. They were queued for less of their time, 19% against 26%, and the machines were more idle, 44% against 38%. So they seem to wait more, and not to compute more. That was not traced. The first suspect is [the smaller floor on a wide job's cuts](410-refusing-by-cost.md#cuts-on-hundreds-of-reducers), which shows no gain in their gaps either. |
 | Heavy jobs' refreshes | Days 1 and 2 had 15 gaps of over 10 s. In ten, the job said that its next answer took long to compute. In five, a reducer had been moved, with no fault. |
 | The gap of 40 s | Four nodes' reducers were moved as slow or starved. For 25 s, through a rush, each look at the job then found 18,000 to 26,000 chunks left, spread over more than 380 nodes. So no one node held it. It mapped 14,333 chunks again. |
 | Day 1's window of 9.0 s | One partition's sequencer stalled, and another node stood in about 5 s after the slowest acknowledgement was due. The sequencer's machine was mostly idle. The cause is not known. |
