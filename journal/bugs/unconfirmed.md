@@ -48,6 +48,7 @@ These were found by reading, or seen once. None has a test yet.
 - A node of 128 MiB, built with little optimisation, once peaked at 163 MiB, just over the promised 160. It had built a sample, and ran four queries at a time on 1.2 million rows. Two more runs of nearly the same queries peaked at 154 and 150 MiB, the last beside 140 on an earlier build. Larger code and [pages that share memory](../231-ranks-in-place-of-sorting.md) are both possible causes.
 - A lone `count(DISTINCT id)` with no `GROUP BY` did not narrow after the sample.
 - In two noisy pairs of runs under 80 analysts, this build ended half as many jobs as the release: 9 and 7, against 18 and 13. The cause was not traced.
+- One of two runs of `saturation` at four times the capacity [had not ended after 860 s](../470-one-build-on-a-quiet-machine.md#overload), where the other took 517. Whether a job or a client hung is not known.
 - A reducer that waits for a paced slice's turn may be judged `slow_shuffle` for it.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
