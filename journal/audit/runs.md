@@ -1076,6 +1076,50 @@ The recorders' other checks held too. In t18 and k28, 399,969 more records and 6
 A quiet machine, later commits, 3 or 4 of the 27 kinds of fault in each batch run, and nearly half of those with Kafka. Nor were `batch --embedded`,
 `batch --upgrade-from`, the migration, `--plant` and `--corrupt`. No recorder halts and resumes a stream (P119).
 
+## 21. The build of 0c887f08, on free cores
+
+**No record was lost or doubled, and no answer or window was wrong. Two of the five runs failed: P38 was broken twice, and P24 once.** P2 held in all
+5,118 waits. A twenty-first auditor, who wrote none of the engine, made each run once, left nothing out and changed no check. The runs are
+those of `make audit`, at full length, with seed 1799439494. They went at once, each on its own cores, and about half of the machine was idle.
+Only e36 shared its cores, for its first 213 s, with two trials of chaos that had overrun.
+
+| Run | Recorder and options | Cores | Faults | Took | Broken |
+| --- | --- | ---: | ---: | ---: | --- |
+| b45 | `batch --seconds 480` | 8 | 27 | 665 s | P38: 1 of 27 processes |
+| b46 | `batch --cached --seconds 480` | 8 | 26 | 674 s | none |
+| k29 | `streams --setup kafka --seconds 550` | 8 | 22 | 731 s | P38: one exit; P24: 1 of 10 |
+| e36 | `streams --setup embedded --seconds 350` | 4 | 17 | 475 s | none |
+| e37 | the same with `--cached` | 4 | 17 | 473 s | none |
+
+### Broken
+
+None of these is fixed, and none has a test. They were traced only through the records, the logs and the code, and were not tried on the release.
+
+| Run | Promise | What happened | Cause |
+| --- | --- | --- | --- |
+| b45 | P38 | A node reached 1.31 times its budget, where 1.25 is allowed. It did not die, and no ordinary job failed. | It grew from 0.81 during the 13 s after the hostile `cross_join` was sent, and `minority` struck it meanwhile. The last 0.14 came after `long_error` was sent too. The other ten cross joins passed. [The third audit's bug](../bugs/security-cross-join-passes-the-budget.md) looked the same, but the record does not show what held the memory. |
+| k29 | P38 | A node exited with 1 while it was starting, and was started again. | All of etcd was killed for 30 s just as the nodes were started. The node gave up after 21 s, saying that the metadata store did not list `streams/`. A start's steps are retried for only 20 s (`retry_transient`), which no guide said. |
+| k29 | P24 | No reader of the query with a join got a new window for 26.7 s, while one node was cut off from the shared store for 30 s. | The job went on: its reducers left that node within 3 s, and it published 36 more windows by the time that the node was back. But both readers attached to that node, three times each in a row. It answered 200 and then sent them no window, for 8 to 16 s at a time. It gives up its roles, but goes on taking readers. |
+
+### Held
+
+| Promise | Checks in b45 and b46 | | Promise | Checks in k29, e36 and e37 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 1,215 | | P7 the same window for every reader | 61,122 |
+| P2 a refresh in 10 s | 5,118 | | P8 no acknowledged record is lost | 716,513 |
+| P4 exact answers of the main load | 1,672 | | P44 a window equals DuckDB's | 11,486 |
+| P4 sort keys, subqueries, everyday SQL | 2,972 | | P49 a record is there within 8 s | 12 |
+| P5 receipts recompute | 5,198 | | P103 a topic has each window once | 468 |
+| P6 never backward | 6,909 | | P104 a webhook gets each window | 1,136 |
+| P23 no job fails | 2,113 | | P106 old records expire | 1,112 |
+
+The recorders' other checks held too.
+
+### Not exercised
+
+Nine kinds of fault with Kafka, `kill_kafka` and `change_builds` among them. Nor were `--setup topic`, `batch --embedded`, `--upgrade-from`, the migration,
+`--plant` and `--corrupt`. No recorder halts and resumes a stream (P119).
+
 ## make chaos
 
 ### The build of e303c87b

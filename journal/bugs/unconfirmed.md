@@ -2,6 +2,9 @@
 
 These were found by reading, or seen once. None has a test yet.
 
+- A node that is cut off from the shared store still takes readers of a continuous query, and may send them no window. Two plain HTTP readers that kept choosing it had none for 26.7 s, while the job went on publishing ([the twenty-first audit](../audit/runs.md), on free cores). Refusing them at once should mend it, and has not been tried.
+- A node reached 1.31 times its `--memory` during a distinct count over a cross join and a partition, in one of 11 such statements in that run of the same audit. [The earlier fix](security-cross-join-passes-the-budget.md) may be incomplete.
+- A node that is starting when etcd goes away exits after 20 s, where a running one waits. The same audit counted that as an unbidden death. The guide now states it, but the check is unchanged, and will fail again whenever those faults meet.
 - Windows of our own topics wait longer than Kafka's election when one broker is cut off from the other two (windows 9), though not for as long as the cut lasts. In 12 cuts on busy cores, Kafka had new leaders after 3 to 7 s, and the watermark moved after 6 to 28 s (median 14), always before the cut ended. The likely cause is that each new client asks a broker at random, so one in three gets the deposed leader and loses 5 s more. No test can show that every time. Starting new clients from the brokers that all the others list should mend it, and has not been tried.
 - A batch that has arrived whole, and then waits longer than `--idle` for a parser on an overloaded node, sends its stream [no notice](streams-slow-upload-taken-for-silence.md), so that wait may count as silence (by reading).
 - A renewal of a lease in the embedded store is a write to a file, so a disk that stalls may still cost a live node its lease.
