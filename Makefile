@@ -118,7 +118,7 @@ fuzz-abuse: binary python-tools ## Check that more random greedy queries harm on
 	PYTHONPATH=tests $(PYTHON) -m faults.abuse $(ARGS)
 
 bench: build python-tools ## Run one benchmark, such as NAME=rush (ROWS=N, DATA_DIR=DIR, ARGS=--help); alone, list them
-	@PYTHONPATH=tests $(PYTHON) -m bench $(NAME) $(DATA_OPTIONS) $(ARGS)
+	@PYTHONPATH=tests:python $(PYTHON) -m bench $(NAME) $(DATA_OPTIONS) $(ARGS)
 
 packages:
 	@$(MAKE) --no-print-directory rust-tools
