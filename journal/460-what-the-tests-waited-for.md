@@ -5,6 +5,7 @@
 ## Time
 
 Only the `computing` lane differed much between those runs: 13:12 against 18:53. Compiling did not, so the processor was not the cause.
+The test that failed had probably [slept for 600 s](bugs/changed-tests.md), which may explain most of that difference.
 Its recorded tests took 14,400 s for 10,900 CPU-s, and some honesty gates 68 s for 20. They make a cut every 10 ms, each cut is synced, and 45 workers share one disk.
 
 | Option | Outcome |
@@ -15,6 +16,13 @@ Its recorded tests took 14,400 s for 10,900 CPU-s, and some honesty gates 68 s f
 | More workers, or more tests in the `waiting` lane | Not tried. Either crowds tests that have timeouts. |
 | **`heavy` takes the cores that `waiting` has left** | Chosen: five workers, not four. |
 | **No test queues behind the longest** | Chosen. A worker is given its next test early, and used to get the shortest, which left the middling ones for last. It now gets what it would if it could wait. With both changes, a simulation of the lane ends with its longest test, at 460 s. The lane took 651. |
+
+| From a clean checkout, with those changes | Compile | `computing` | `heavy` | All, and passed |
+| --- | --- | --- | --- | --- |
+| `4d997158`, beside other builds, with stale durations | 8:00 | 13:08 | 9:29 | 30:39 |
+| `aeb72b9f`, alone | 6:41 | 11:37 | 7:55 | 26:17 |
+
+So it has passed twice running, but only once within 30 minutes.
 
 ## Races
 
