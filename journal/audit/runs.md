@@ -1122,6 +1122,40 @@ Nine kinds of fault with Kafka, `kill_kafka` and `change_builds` among them. Nor
 
 ## make chaos
 
+### The build of 0c887f08, on free cores
+
+**It did not pass, and this was not the whole of it: 302 faults were struck, of the 1,000.** Of 14 clusters, eight failed only because their time ran out,
+four gave up a wait of 120 s, and two met an error of the test. No answer was wrong, with 28,839 estimates recomputed. With Kafka, 155,658 acknowledged records
+and 2,660 windows were right. A cluster that gives up makes no check of leaks, of the stream's table or of windows' values, so the embedded stream's were not checked.
+
+The six commands ran side by side, with `--seconds 448` (358 for the sixth). Each cluster had its own two cores, or four with Kafka, and the Makefile's number of faults to aim at.
+To fit 32 cores, commands 2, 4, 5 and 6 had two clusters in place of four. The guides' tests ran beside the first minute. No seed was run twice, and no check was changed.
+
+| Command | Seeds, from | Faults | Its cores: idle, in the kernel | How it ended |
+| --- | --- | ---: | ---: | --- |
+| 1 | 1799441923 | 31, 33, 33, 41 | 3%, 39% | out of time; every other check held |
+| 2, samples | 1799442023 | 21, 18 | 0%, 40% | the same, but see the wait of 253 s below |
+| 3, Kafka | 1799442123 | 31, 29 | 9%, 40% | out of time; every other check held |
+| 4, embedded stream | 1799442223 | 6, 5 | 1%, 58% | **gave up**: large state; the program |
+| 5, with samples too | 1799442323 | 2, 2 | 1%, 59% | **gave up**: large state, both |
+| 6, cached | 1799442423 | 25, 25 | 5%, 29% | complete; **failed** by the test's error, both |
+
+- **Commands 4 and 5 fail on a quiet machine too.** So other work was not their only trouble: their own load fills two cores. Three jobs with large state and one
+  reducer had no refresh for 120 s, and the logs show that all finished later. The continuous program fell over 50 s behind in all four clusters, and over 140 s in one, while the
+  SQL queries' windows mostly came 3 to 6 s after their ends. With Kafka, on four cores, the program kept up.
+- **Command 6 demands a failure that need not happen.** At its end it fills the nodes' disks, and expects a job with large state to fail. With `--cached` nothing spills,
+  so the job finished: "it cannot succeed, and yet did". That job's answer is not checked. The step should need `spills`, as `fill_nodes_disk` does.
+  The release's test has the same step. It is not mended.
+- **One job had no refresh for 253 s, and the test did not notice.** In 1799442023 a sampled job with large state and one reducer stood at 75% through 15 faults, of which three
+  killed its reducer. It then finished, with the right answer. The nemesis demands progress only of the last 60 requests (`running` in `targeting.py`), and this
+  one had dropped out of those, so faults went on without waiting for it. That is not mended either.
+- **Refreshes are often late on two cores.** In command 1, 95 of 12,347 waits took over 10 s, and the longest 32.5 s. Those include waits for a full store. This test allows 120 s.
+- **Cost.** A fault took about 13 s in command 1, 23 s in command 2 and 15 s in command 3.
+
+Two trials of 100 s came first, on two cores each, with a build that lacked two fixes to SQL. A compiler and then e36 shared their cores. Command 1 (seed 1799439433) ran out of time after 5 faults.
+Command 4 (1799439733) gave up on large state at its fifth. In 3 s of a profile of its cores, 21% went to page faults and 15% to `fork` and `execve`, so starting
+the program's processes is worth a look. That is too little to name a cause.
+
 ### The build of e303c87b
 
 **It did not pass. Of 15 clusters, 12 gave up a wait of 120 s, one met an error of the test, and two were ended early.** 276 faults were struck, of
