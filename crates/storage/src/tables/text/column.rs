@@ -157,18 +157,22 @@ impl ColumnBuilder {
 
     /// Adds a value or a null. Returns false, and adds nothing, if the text is not of the column's type.
     #[must_use]
+    #[inline(always)]
     pub fn push(&mut self, text: Option<&str>) -> bool {
-        let Some(text) = text else {
-            self.resize(self.len() + 1);
-            return true;
-        };
+        let Some(text) = text else { return self.push_null() };
         let trimmed = text.trim_ascii();
         if self.spelling.as_ref().is_some_and(|spelling| is_given_null(&spelling.options, trimmed)) {
-            return self.push(None);
+            return self.push_null();
         }
         (self.agrees_with_sql && self.push_in_sql_form(text, trimmed)) || self.push_in_other_form(trimmed)
     }
 
+    fn push_null(&mut self) -> bool {
+        self.resize(self.len() + 1);
+        true
+    }
+
+    #[inline(never)]
     fn push_in_other_form(&mut self, text: &str) -> bool {
         let meaning = match &self.spelling {
             Some(spelling) => spelling.meaning(&self.data_type, text),
@@ -181,7 +185,7 @@ impl ColumnBuilder {
         };
         match meaning {
             Meaning::Value(value) => self.push_in_sql_form(&value, &value),
-            Meaning::Null => self.push(None),
+            Meaning::Null => self.push_null(),
             Meaning::Ambiguous(doubt) => {
                 self.doubt = Some((text.to_owned(), doubt));
                 false
@@ -192,7 +196,7 @@ impl ColumnBuilder {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push_in_sql_form(&mut self, text: &str, trimmed: &str) -> bool {
         let data_type = &self.data_type;
         if self.is_inferred && would_alter(data_type, trimmed) {
@@ -224,6 +228,7 @@ impl ColumnBuilder {
     }
 
     /// Adds all the items of a JSON array or none, and returns the offset after them.
+    #[inline(never)]
     fn push_items(&mut self, array: &str) -> Option<i32> {
         let (start, mut all_fit) = (self.len(), true);
         // A stream's batch ends long before the limit, which therefore bounds its lists together, however they are nested.
@@ -285,6 +290,7 @@ impl ColumnBuilder {
 
 /// Parses a JSON object into row `row` of all its `members` or of none. A key that is no member would be lost, so it
 /// fails, unless it can be noted as `left_out`.
+#[inline(never)]
 fn push_members(
     object: &str,
     fields: &Fields,

@@ -9,7 +9,7 @@ use firstlight_model::Failure;
 use super::SHOWN_CHARACTERS;
 use super::column::{ColumnBuilder, cells_of};
 use super::csv::{CsvError, CsvParser, QUOTING_ADVICE};
-use super::flat_json;
+use super::flat_json::{self, ExpectedKey, Members};
 use super::json::for_each_member;
 use super::records::{ENCODING_ADVICE, Record, Records};
 use super::spelling::Spelling;
@@ -58,6 +58,7 @@ pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> 
         wanted: wanted.map(|(position, _)| position).collect(),
         columns: builders.collect(),
         batch_bytes: BATCH_BYTES / widest_cells,
+        json_keys: JsonKeys::new(dialect.columns.to_vec()),
         dialect,
         other_keys: if is_inferred { OtherKeys::Bad } else { OtherKeys::Ignored },
         skips_bad_records: index.layout.definition.skip_bad_records,
@@ -79,6 +80,7 @@ struct TextDecoder {
     records: Records,
     dialect: Dialect,
     csv: Option<CsvParser>,
+    json_keys: JsonKeys,
     /// A builder for each of the dialect's columns, or `None` for a field that the table leaves out.
     columns: Vec<Option<ColumnBuilder>>,
     /// The positions in `columns` of the requested columns.
@@ -109,7 +111,7 @@ impl Decoder for TextDecoder {
                     is_misquoted = error != CsvError::NotUtf8;
                     Err(error.why().to_owned())
                 }
-                None => push_json(record.bytes, names, &mut self.columns, rows, self.other_keys).map(drop),
+                None => push_json(record.bytes, &self.json_keys, &mut self.columns, rows, self.other_keys).map(drop),
             };
             match pushed {
                 Ok(()) => {
@@ -193,19 +195,32 @@ fn push_csv<'a>(
     })
 }
 
+/// The columns' names, as the keys of JSON objects.
+pub struct JsonKeys {
+    pub names: Vec<String>,
+    expected: Vec<Option<ExpectedKey>>,
+}
+
+impl JsonKeys {
+    pub fn new(names: Vec<String>) -> JsonKeys {
+        JsonKeys { expected: names.iter().map(|name| ExpectedKey::new(name)).collect(), names }
+    }
+}
+
 /// Parses a JSON object into row `row` of `columns`, or says why it is bad. If a key is repeated, its last value wins.
 /// A key that matches a column only in another case yields to one that matches exactly.
 ///
 /// Returns whether some member may have gone into no column.
 pub fn push_json(
     record: &[u8],
-    names: &[String],
+    JsonKeys { names, expected }: &JsonKeys,
     columns: &mut [Option<ColumnBuilder>],
     row: usize,
     other_keys: OtherKeys,
 ) -> Result<bool, String> {
     let mut object = JsonRow {
         names,
+        expected,
         columns,
         row,
         other_keys,
@@ -214,7 +229,7 @@ pub fn push_json(
         has_left_out: false,
         why_bad: None,
     };
-    let is_plain = |record| flat_json::for_each_member(record, |key, text| object.take(key, text)).is_some();
+    let is_plain = |record| flat_json::for_each_member(record, &mut object).is_some();
     // The fast path may give up midway. The full parser then starts again.
     if !str::from_utf8(record).is_ok_and(is_plain) {
         object.columns.iter_mut().flatten().for_each(|column| column.resize(row));
@@ -227,6 +242,7 @@ pub fn push_json(
 /// The row that a JSON object is being parsed into.
 struct JsonRow<'a> {
     names: &'a [String],
+    expected: &'a [Option<ExpectedKey>],
     columns: &'a mut [Option<ColumnBuilder>],
     row: usize,
     other_keys: OtherKeys,
@@ -237,14 +253,31 @@ struct JsonRow<'a> {
     why_bad: Option<String>,
 }
 
-impl JsonRow<'_> {
-    #[inline]
+impl Members for JsonRow<'_> {
+    #[inline(always)]
+    fn expected_key(&self) -> Option<&ExpectedKey> {
+        self.expected.get(self.likely)?.as_ref()
+    }
+
+    #[inline(always)]
+    fn take_expected(&mut self, text: Option<&str>) {
+        self.take_at(self.likely, &self.names[self.likely], true, text);
+    }
+
+    #[inline(never)]
     fn take(&mut self, key: &str, text: Option<&str>) {
         let is_likely = self.names.get(self.likely).is_some_and(|name| name == key);
         let Some(position) = is_likely.then_some(self.likely).or_else(|| position_of(self.names, key)) else {
             return self.leave_out(key, text);
         };
-        let is_exact = is_likely || self.names[position] == key;
+        self.take_at(position, key, is_likely || self.names[position] == key, text);
+    }
+}
+
+impl JsonRow<'_> {
+    /// Takes a member whose key names the column at `position`, exactly or in another case.
+    #[inline(always)]
+    fn take_at(&mut self, position: usize, key: &str, is_exact: bool, text: Option<&str>) {
         self.has_inexact_key |= !is_exact;
         self.likely = position + 1;
         let (None, Some(column)) = (&self.why_bad, &mut self.columns[position]) else { return };

@@ -9,12 +9,12 @@ use firstlight_model::stream::{EpochUnit, UnknownKeys};
 
 use super::SHOWN_CHARACTERS;
 use super::column::ColumnBuilder;
-use super::decode::{OtherKeys, push_json};
+use super::decode::{JsonKeys, OtherKeys, push_json};
 use super::unknown_members::unknown_members;
 
 /// Accumulates JSON records into columns. One more column, the last, keeps the members that the others do not take.
 pub struct JsonColumns {
-    names: Vec<String>,
+    keys: JsonKeys,
     columns: Vec<Option<ColumnBuilder>>,
     /// The positions of the lists and structs.
     nested: Vec<usize>,
@@ -32,7 +32,7 @@ impl JsonColumns {
             schema.fields().iter().map(|field| Some(ColumnBuilder::of_stream(field.data_type(), epoch))).collect();
         let nested = (0..schema.fields().len()).filter(|&at| schema.field(at).data_type().is_nested()).collect();
         JsonColumns {
-            names,
+            keys: JsonKeys::new(names),
             columns,
             nested,
             required,
@@ -65,12 +65,12 @@ impl JsonColumns {
     /// Adds a row, or says why the record is bad.
     pub fn push(&mut self, record: &[u8]) -> Result<(), String> {
         let pushed =
-            push_json(record, &self.names, &mut self.columns, self.rows, OtherKeys::Ignored).and_then(|has_left_out| {
+            push_json(record, &self.keys, &mut self.columns, self.rows, OtherKeys::Ignored).and_then(|has_left_out| {
                 let is_given = self.columns[self.required].as_ref().is_some_and(|column| column.is_valid(self.rows));
                 if is_given {
                     Ok(has_left_out)
                 } else {
-                    Err(format!("it has no {:.SHOWN_CHARACTERS$}", self.names[self.required]))
+                    Err(format!("it has no {:.SHOWN_CHARACTERS$}", self.keys.names[self.required]))
                 }
             });
         self.rows += usize::from(pushed.is_ok());
@@ -81,12 +81,13 @@ impl JsonColumns {
         for &at in &self.nested {
             let left_out = self.columns[at].as_mut().and_then(ColumnBuilder::take_left_out);
             if let Some(path) = left_out.filter(|_| pushed.is_ok()) {
-                self.unknown_keys.note(&format!("{}{path}", self.names[at]));
+                self.unknown_keys.note(&format!("{}{path}", self.keys.names[at]));
                 incomplete.push(at);
             }
         }
         let has_unknown = pushed? || !incomplete.is_empty();
-        let unknown = has_unknown.then(|| unknown_members(record, &self.names, &incomplete, &mut self.unknown_keys));
+        let unknown =
+            has_unknown.then(|| unknown_members(record, &self.keys.names, &incomplete, &mut self.unknown_keys));
         // The record has been parsed once, so this cannot fail. If it did, keeping all of the record would lose nothing.
         let whole = |_| Some(String::from_utf8_lossy(record).into_owned());
         self.unknown_members.append_option(unknown.and_then(|members| members.unwrap_or_else(whole)));

@@ -49,15 +49,26 @@ pub fn is_rounded_by_float(text: &str) -> bool {
 }
 
 /// Parses any type that Arrow holds as an integer. A timestamp with an offset is moved to UTC.
+#[inline(always)]
 pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
+    match data_type {
+        DataType::Int32 => text.parse::<i32>().ok().map(i64::from),
+        DataType::Int64 => text.parse().ok(),
+        DataType::Timestamp(TimeUnit::Microsecond, _) if let Some(usual) = usual_timestamp(text.as_bytes()) => {
+            Some(usual)
+        }
+        _ => parse_rarer_integer(data_type, text),
+    }
+}
+
+#[inline(never)]
+fn parse_rarer_integer(data_type: &DataType, text: &str) -> Option<i64> {
     let is_any_of = |words: [&str; 4]| words.iter().any(|word| text.eq_ignore_ascii_case(word));
     match data_type {
         DataType::Boolean if is_any_of(["true", "t", "yes", "1"]) => Some(1),
         DataType::Boolean if is_any_of(["false", "f", "no", "0"]) => Some(0),
         DataType::Int8 => text.parse::<i8>().ok().map(i64::from),
         DataType::Int16 => text.parse::<i16>().ok().map(i64::from),
-        DataType::Int32 => text.parse::<i32>().ok().map(i64::from),
-        DataType::Int64 => text.parse().ok(),
         DataType::UInt8 => text.parse::<u8>().ok().map(i64::from),
         DataType::UInt16 => text.parse::<u16>().ok().map(i64::from),
         DataType::UInt32 => text.parse::<u32>().ok().map(i64::from),
@@ -77,8 +88,7 @@ pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
             Time64MicrosecondType::parse(text).filter(|&time| time < MICROSECONDS_IN_DAY)
         }
         DataType::Timestamp(TimeUnit::Nanosecond, _) => string_to_datetime(&Utc, text).ok()?.timestamp_nanos_opt(),
-        DataType::Timestamp(..) => usual_timestamp(text.as_bytes())
-            .or_else(|| string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())),
+        DataType::Timestamp(..) => string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros()),
         _ => None,
     }
 }
