@@ -132,11 +132,15 @@ impl Stream {
         head: &Head,
         rows: Option<ChunkRows>,
     ) -> Result<Version, Failure> {
-        let version = self.put_head(partition, expected, encode(head)).await?;
-        if let Some(rows) = rows {
-            self.stores.cache.keep_chunk(self.id(), partition, head.position.seq - 1, Arc::new(rows));
+        let (view, rows) = (&self.state_of(partition).view, rows.map(Arc::new));
+        *view.proposal.lock() = head.page.last().cloned().zip(rows.clone());
+        let stored = self.put_head(partition, expected, encode(head)).await;
+        if let Some(rows) = rows.filter(|_| stored.is_ok()) {
+            self.stores.cache.keep_chunk(self.id(), partition, head.position.seq - 1, rows);
         }
-        self.state_of(partition).view.hear(head, LOCAL_SEQUENCER_TIMEOUT);
+        view.proposal.lock().take();
+        let version = stored?;
+        view.hear(head, LOCAL_SEQUENCER_TIMEOUT);
         // The next head will drop this page, so it must be in the shared store first.
         if head.page.len() as u64 == PAGE_DECISIONS {
             let (keys, page) = (self.page_keys(partition, head.page[0].from.seq / PAGE_DECISIONS), encode(&head.page));

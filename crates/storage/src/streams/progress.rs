@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::shared_read::SharedRead;
-use super::{LEASE, ReaderBackoff, Replay, Stream, decode, heads_prefix};
+use super::{ChunkRows, LEASE, ReaderBackoff, Replay, Stream, decode, heads_prefix};
 use crate::meta::Snapshot;
 use crate::retry::retry_transient;
 
@@ -45,6 +45,8 @@ pub struct SequencingProgress {
 pub(super) struct PartitionView {
     pub(super) progress: watch::Sender<SequencingProgress>,
     pub(super) page: Mutex<Vec<Decision>>,
+    /// The decision that this node's sequencer is storing, with its rows. A watch may show it before the write is answered.
+    pub(super) proposal: Mutex<Option<(Decision, Arc<ChunkRows>)>>,
     /// Until when there is no need to poll.
     fresh_until: Mutex<Option<Instant>>,
     is_polled: AtomicBool,
@@ -64,6 +66,7 @@ impl Default for PartitionView {
                 revision: 0,
             }),
             page: Mutex::default(),
+            proposal: Mutex::default(),
             fresh_until: Mutex::default(),
             is_polled: AtomicBool::new(false),
             halt_check: SharedRead::default(),

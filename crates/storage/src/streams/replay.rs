@@ -55,7 +55,7 @@ impl Stream {
         if rows.is_empty() {
             return Ok(Vec::new());
         }
-        if let Some(held) = self.stores.cache.chunk(self.id(), partition, decision.from.seq) {
+        if let Some(held) = self.held_rows(partition, decision) {
             return held.project(self, columns);
         }
         if let Some(batches) = self.read_from_table(partition, rows.clone(), columns)? {
@@ -73,7 +73,7 @@ impl Stream {
     pub fn rows(&self, partition: u32, decision: &Decision, replay: &mut Replay) -> Result<Arc<ChunkRows>, Failure> {
         let Decision { from, to, clock, .. } = decision;
         let open = replay.0.take();
-        if let Some(held) = self.stores.cache.chunk(self.id(), partition, from.seq) {
+        if let Some(held) = self.held_rows(partition, decision) {
             return Ok(held);
         }
         if let Some(loss) = &decision.loss {
@@ -98,6 +98,16 @@ impl Stream {
         self.stores.cache.keep_chunk(self.id(), partition, from.seq, rows.clone());
         replay.0 = Some((reader, to.offset));
         Ok(rows)
+    }
+
+    /// The rows of a stored `decision`, if they are in memory. A proposal may lose to another sequencer's, so all of it must match.
+    fn held_rows(&self, partition: u32, decision: &Decision) -> Option<Arc<ChunkRows>> {
+        if let Some((proposed, rows)) = &*self.state_of(partition).view.proposal.lock()
+            && proposed == decision
+        {
+            return Some(rows.clone());
+        }
+        self.stores.cache.chunk(self.id(), partition, decision.from.seq)
     }
 
     /// The stream as it was when it parsed a decision's messages.
