@@ -12,6 +12,7 @@
 //! | `follow` | streams a job's events to one client, across changes of coordinator |
 //! | `restart` | starts a job again that has outlived its build |
 //! | `samples` | starts the jobs that build tables' samples, and attaches what they write |
+//! | `stream_samples` | decides when a stream's sample is extended |
 //! | `build_retries` | decides when a failed build of a sample is tried again |
 //! | `listing` | lists jobs, a page at a time |
 //! | `archiving` | moves ended jobs from the metadata store to the shared store |
@@ -30,6 +31,7 @@ mod restart;
 pub(crate) mod samples;
 pub(crate) mod spreading;
 mod statements;
+mod stream_samples;
 pub(crate) mod submit;
 
 use firstlight_model::Failure;

@@ -1,5 +1,5 @@
-//! Keeps tables' samples as the catalog wants them: starts builds, attaches their segments, repeats failed ones, cancels
-//! unwanted ones, and decides when a stream's sample should catch up with its table.
+//! Keeps tables' samples as the catalog wants them: starts builds, attaches their segments, repeats failed ones, and
+//! cancels unwanted ones.
 //!
 //! This is a reconciliation loop. It remembers nothing that matters, and each step is idempotent and conditional, so it
 //! does no harm if its node dies at any point, or if two nodes act as the first member for a while.
@@ -8,7 +8,6 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId};
 use firstlight_protocol::Ending;
 use firstlight_storage::retry::retry_transient;
@@ -18,8 +17,9 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::build_retries::BuildRetries;
+use super::stream_samples::follow_streams;
 use super::submit::Submitter;
-use crate::cluster::catalog::{BuildInput, BuildStatus, Catalog, SampleChange, SampledTable};
+use crate::cluster::catalog::{BuildInput, Catalog, SampleChange, SampledTable};
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Halt, HintWatch, JobRecords};
 use crate::cluster::versions::BUILD;
@@ -40,13 +40,6 @@ const LARGE_BUILDS_MAX: usize = 2;
 const LARGE_BUILD_BYTES: u64 = 1 << 30;
 /// A build that has got no further for this long, as when its table's store is away, no longer keeps others waiting.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// How often streams' tables are compared with their samples.
-const STREAM_PERIOD: Duration = Duration::from_secs(5);
-/// A stream's sample is extended when its uncovered rows, times the seconds for which there have been any, reach this.
-/// Every query reads those rows in full, and every extension is a job. At 200,000 records a second there is one about
-/// every 15 s, and a trickle, whose rows cost a query nothing, starts a few a day.
-const BACKLOG_ROW_SECONDS_MAX: f64 = 30e6;
 
 /// Runs on every node. Each reports the damage that it has found, and the first member does the rest.
 pub(crate) struct SampleKeeper {
@@ -98,7 +91,7 @@ impl SampleKeeper {
         tokio::join!(
             keeper.follow_catalog(),
             keeper.survey_ids(),
-            keeper.follow_streams(),
+            follow_streams(&keeper.catalog, &keeper.membership),
             keeper.cancel_periodically()
         );
     }
@@ -283,36 +276,6 @@ impl SampleKeeper {
 
     async fn start_again(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
         self.catalog.change_sample(table, &SampleChange::Lost { job }).await.map(|()| BuildPhase::Ended)
-    }
-
-    async fn follow_streams(&self) {
-        let mut behind_since = HashMap::new();
-        loop {
-            sleep(STREAM_PERIOD).await;
-            if self.membership.is_first_member() {
-                warn_of("a stream's", self.extend_streams(&mut behind_since).await);
-            }
-        }
-    }
-
-    /// Asks for a build for each stream that is due one. `behind_since` says since when each has had uncovered rows.
-    async fn extend_streams(&self, behind_since: &mut HashMap<StreamId, Instant>) -> Result<(), Failure> {
-        let streams = self.catalog.streams_to_sample().await?;
-        behind_since.retain(|&id, _| streams.iter().any(|stream| stream.id() == id));
-        for stream in streams {
-            let backlog = self.catalog.stream_backlog(&stream).await;
-            let Some((rows, table)) = warn_of(stream.name(), backlog) else { continue };
-            let waited = behind_since.entry(stream.id()).or_insert_with(Instant::now).elapsed();
-            let is_due = rows as f64 * waited.as_secs_f64() >= BACKLOG_ROW_SECONDS_MAX
-                && table.sample.status == BuildStatus::Ready;
-            if is_due {
-                warn_of(stream.name(), self.catalog.change_sample(&table, &SampleChange::Wanted).await);
-            }
-            if is_due || rows == 0 || table.sample.running_build().is_some() {
-                behind_since.insert(stream.id(), Instant::now());
-            }
-        }
-        Ok(())
     }
 
     async fn cancel_periodically(&self) {

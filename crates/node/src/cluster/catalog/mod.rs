@@ -214,7 +214,7 @@ impl Catalog {
         };
         // If the log is unreachable or the stream has a backlog, the sample covers what the table has by then.
         let _ = tokio::time::timeout(TABLING_TIMEOUT, stream.wait_until_tabled()).await;
-        self.change_sample(&self.stream_backlog(&stream).await?.1, &SampleChange::Wanted).await
+        self.change_sample(&self.stream_backlog(&stream).await?.sampled, &SampleChange::Wanted).await
     }
 
     async fn stream_summary(&self, name: &str, stream: &Stream, side: StreamTable) -> Result<TableSummary, Failure> {

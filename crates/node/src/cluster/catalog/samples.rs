@@ -65,6 +65,15 @@ pub(crate) enum SampleChange {
     Wanted,
 }
 
+/// How far a stream's sample is behind its table.
+pub(crate) struct StreamBacklog {
+    /// The rows that the sample does not cover. If the stream has a retention, a segment that is mostly of files which are
+    /// gone counts as [`EXPIRED_SEGMENT_ROWS`].
+    pub(crate) rows: u64,
+    pub(crate) table_rows: u64,
+    pub(crate) sampled: SampledTable,
+}
+
 /// What a build reads.
 pub(crate) struct BuildInput {
     /// The table, with the segments that are to be merged as its sample.
@@ -167,16 +176,16 @@ impl Catalog {
         Ok(self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), table)).summary())
     }
 
-    /// How many rows of a stream's table its sample does not cover, and that sample. If the stream has a retention, a
-    /// segment that is mostly of files which are gone counts as [`EXPIRED_SEGMENT_ROWS`].
-    pub(crate) async fn stream_backlog(&self, stream: &Stream) -> Result<(u64, SampledTable), Failure> {
+    /// How far a stream's sample is behind its table.
+    pub(crate) async fn stream_backlog(&self, stream: &Stream) -> Result<StreamBacklog, Failure> {
         let table = self.stream_table(stream, StreamTable::Records).await?;
         let sample = self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), &table));
         let coverage = SampleCoverage::of(&table, &self.sound_segments(&sample).await?)?;
         let has_expired =
             stream.definition().retention.is_some() && coverage.segments.iter().any(|it| it.needs_rewriting());
         let rows = table.weight_of(coverage.uncovered()) + if has_expired { EXPIRED_SEGMENT_ROWS } else { 0 };
-        Ok((rows, SampledTable { name: stream.name().to_owned(), stream: Some(stream.id()), id: None, sample }))
+        let sampled = SampledTable { name: stream.name().to_owned(), stream: Some(stream.id()), id: None, sample };
+        Ok(StreamBacklog { rows, table_rows: table.total_weight(), sampled })
     }
 
     /// The streams, after deleting the records of those that have been dropped.
