@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 
 from .alerts import judge_alerts
 from .changes import judge_changes
+from .halts import judge_halts
 from .queries import QUERIES
 from .side_streams import judge_side_streams
 from .sinks import judge_sinks
@@ -86,6 +87,7 @@ class Checker:
             self.expect("P0 the cache of columns was used", it["hits"], it)
         judge_side_streams(self.record, self.expect)
         judge_changes(self.record, self.expect)
+        judge_halts(self.record, self.expect)
         judge_alerts(self.record, self.expect)
         judge_sinks(self.record, self.windows, self.expect)
         if self.expect(

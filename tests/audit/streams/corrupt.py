@@ -98,6 +98,51 @@ def an_expiring_record_never_appears(record):
     record["side_send"].append(send | {"ids": [-1], "dated": send["t"]})
 
 
+@breaks("P119 a resumption says what was lost")
+def a_resumption_is_silent(record):
+    record["resumed"][0]["lost"] = []
+
+
+@breaks("P119 no record is in the table twice")
+def a_resumption_doubles_a_record(record):
+    rows = record["halting_table"][0]["rows"]
+    rows.append(rows[0])
+
+
+@breaks("P119 a resumed stream keeps and takes records")
+def a_resumed_stream_drops_a_record(record):
+    last = [it["id"] for it in record["halting_send"] if it["is_safe"] and it["is_stored"]][-1]
+    table = record["halting_table"][0]
+    table["rows"] = [it for it in table["rows"] if it["id"] != last]
+
+
+@breaks("P119 each loss is among the rejected, once")
+def a_loss_is_not_noted(record):
+    record["halting_table"][0]["notes"].remove(record["resumed"][0]["lost"][0])
+
+
+def halted_queries(record: Record) -> list[dict]:
+    return [it for it in record["side_windows"] if it["when"].startswith("halting") and it["windows"]]
+
+
+@breaks("P119 a halt ends its queries, and says why")
+def a_query_outlives_a_halt(record):
+    halted_queries(record)[0]["ending"] = None
+
+
+@breaks("P119 no query reads across counted losses")
+def a_query_reads_across_a_break(record):
+    record["resumed"][0]["lost"][0] += ". The table lacks 1"
+    halted_queries(record)[-1]["windows"][0]["rows"].append({"id": 1})
+
+
+@breaks("P119 windows agree with a resumed table")
+def a_window_counts_a_record_again(record):
+    safe = {it["id"] for it in record["halting_send"] if it["is_safe"]}
+    windows = (window for it in halted_queries(record) for window in it["windows"])
+    next(it for it in windows if any(row["id"] in safe for row in it["rows"]))["rows"] *= 2
+
+
 @breaks("P8 no acknowledged record is lost")
 def a_record_is_lost(record):
     edit_table(record, lambda rows: [it for it in rows if it["id"] != timely_id(record)])

@@ -15,6 +15,7 @@ from .alerts import Alerts
 from .changes import Changes
 from .clients import AHEAD, LATENESS, PARTITIONS, REGIONS, SCHEMA, STREAM, Clients, Recorder, iso
 from .faults import Faults
+from .halts import Halts
 from .queries import QUERIES
 from .side_streams import SideStreams
 from .sinks import Sinks
@@ -23,7 +24,7 @@ from .world import World
 
 #: What `--without` can leave out, besides faults.
 SUBJECTS = ["dropped_streams", "changed_lookups", "bad_values", "backlogs", "late_records", "stopped_reason"]
-SUBJECTS += ["sinks", "lookups_changed_at_once", "changes", "alerts"]
+SUBJECTS += ["sinks", "lookups_changed_at_once", "changes", "alerts", "halts"]
 PATIENCE = 180  # for all that must happen once every fault has healed
 
 
@@ -88,6 +89,8 @@ def record(binary: Path, out: Path, given) -> None:
         sinks = None if "sinks" in given.without else Sinks(clients, has_alert=bool(alerts))
         changes = None if "changes" in given.without else Changes(clients, side_streams)
         side_clients = side_streams.start() + (changes.start() if changes else []) + (alerts.start() if alerts else [])
+        halts = None if "halts" in given.without else Halts(clients, side_streams)
+        side_clients += halts.start() if halts else []
         began = time.time()
         clients.send(
             random.Random(seed), clients.batch(random.Random(seed), True, [began])
@@ -142,6 +145,8 @@ def record(binary: Path, out: Path, given) -> None:
         side_streams.finish()
         if changes:
             changes.finish()
+        if halts:
+            halts.finish()
         if setup == "topic":
             clients.note_topic()
         clients.reading = False
