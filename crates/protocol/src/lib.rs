@@ -50,6 +50,7 @@ mod follower;
 mod health;
 mod job_state;
 mod message;
+mod restart;
 mod scheduling;
 mod sequencer;
 mod sink;
@@ -71,6 +72,7 @@ pub use job_state::{
     ChunkTotals, Commit, Costs, Digest, Ending, JobState, MapPurpose, MapTask, MapTaskId, ParcelId, ReduceTask,
 };
 pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Stall, Task, TaskFailure};
+pub use restart::RestartStep;
 pub use scheduling::{
     Class, ClusterView, Demand, Need, Phase, Priority, RunQueue, Ticket, Urgency, Waitlist, WaitlistAction,
     WaitlistMessage, WorkItem,

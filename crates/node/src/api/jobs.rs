@@ -221,7 +221,7 @@ impl JobHandle {
     pub async fn cancel(&self) -> Result<(), Failure> {
         let (submitter, mut next) = (&self.api.submitter, Some(self.job.clone()));
         while let Some(job) = next {
-            next = submitter.successor(&job, &submitter.cancel(job.id).await?).await?;
+            next = submitter.successor_to_cancel(&job, &submitter.cancel(job.id).await?).await?;
         }
         Ok(())
     }

@@ -3,15 +3,14 @@
 //! Another build cannot trust the plan, so the job ends as failed, and its request is planned anew as its *successor*. Clients of
 //! the job are given the successor's progress and last answer.
 //!
-//! Invariant: a job has at most one successor, since that one's id follows from its own plan. Any node may start it, but only
-//! while the job has its hint, and the hint is not removed before one has tried.
+//! Invariant: a job has at most one successor, since that one's id follows from its own plan. [`RestartStep`] has the order of the steps.
 
 use std::sync::Arc;
 
 use firstlight_model::api::{Answer, Event, StopReason, Submission};
 use firstlight_model::saved::Session;
 use firstlight_model::{Failure, JobId, PinnedTable, Plan, Work, mix};
-use firstlight_protocol::JobState;
+use firstlight_protocol::{JobState, RestartStep};
 use firstlight_sql::Planned;
 
 use super::submit::Submitter;
@@ -23,20 +22,38 @@ use crate::jobs::{answer_schema, output};
 impl Submitter {
     /// The job that takes the place of one which has outlived its build, if it has. This starts it if need be.
     pub(crate) async fn successor(&self, job: &Job, job_state: &JobState) -> Result<Option<Arc<Job>>, Failure> {
+        self.restart_from(RestartStep::CheckHint, job, job_state).await
+    }
+
+    /// The successor that a cancel must stop too. If there is none, there never will be.
+    pub(crate) async fn successor_to_cancel(
+        &self,
+        job: &Job,
+        job_state: &JobState,
+    ) -> Result<Option<Arc<Job>>, Failure> {
+        self.restart_from(RestartStep::Forbid, job, job_state).await
+    }
+
+    async fn restart_from(
+        &self,
+        first: RestartStep,
+        job: &Job,
+        job_state: &JobState,
+    ) -> Result<Option<Arc<Job>>, Failure> {
         if !has_outlived_build(job_state) {
             return Ok(None);
         }
-        let id = JobId(mix(job.id.0, job.plan.nonce));
-        if self.records.hint_of(job.id).await?.is_some() {
-            match self.records.plan_without_text(id).await? {
-                None if self.records.is_cancelled(job.id).await? => {}
-                None => Box::pin(self.start_again(job, id)).await?,
-                // An earlier try may have died before it wrote the hint by which other nodes find the successor.
-                Some(_) if self.records.job_state(id).await?.is_none() => {
-                    self.records.hint(id, None, self.membership.id()).await?;
-                }
-                Some(_) => {}
-            }
+        let (records, id, mut next) = (&self.records, JobId(mix(job.id.0, job.plan.nonce)), Some(first));
+        while let Some(step) = next {
+            next = step.next(match step {
+                RestartStep::Forbid => records.plan_or_tombstone(id).await?.is_some(),
+                RestartStep::CheckHint => records.hint_of(job.id).await?.is_some(),
+                RestartStep::CheckPlan => records.plan_without_text(id).await?.is_some(),
+                RestartStep::CheckCancel => records.is_cancelled(job.id).await?,
+                RestartStep::Start => Box::pin(self.start_again(job, id)).await.map(|()| true)?,
+                RestartStep::CheckBegun => records.job_state(id).await?.is_some(),
+                RestartStep::Hint => records.hint(id, None, self.membership.id()).await.map(|()| true)?,
+            });
         }
         Ok(self.records.plan(id).await?.map(|plan| self.jobs.share(id, Arc::new(plan))))
     }
@@ -58,10 +75,8 @@ impl Submitter {
             tracing::info!(job = %job.id, successor = %id, "a job has outlived its build, and starts again");
         } else {
             output::discard(&plan).await;
-        }
-        // A cancel that came meanwhile has found no successor.
-        if self.records.is_cancelled(job.id).await? {
-            self.cancel(id).await?;
+            // A cancel may have taken the id.
+            self.records.remove_hint_unless_planned(id).await?;
         }
         Ok(())
     }
