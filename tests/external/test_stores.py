@@ -239,6 +239,19 @@ def test_a_store_that_refuses_a_node_says_so_at_once(s3, firstlight, tmp_path):
     assert "AWS_CA_BUNDLE" in refusal(AWS_CA_BUNDLE="/dev/null")
 
 
+def test_an_empty_object_accepts_the_loss_of_a_streams_log(s3, prefix, firstlight, tmp_path):
+    with cluster_in(f"{s3.url}/{prefix}", firstlight.with_variables(**s3.variables), tmp_path) as cluster:
+        streams.create(cluster, "scans", partitions=1)
+        cluster.down()
+        (log,) = tmp_path.glob("shared/log/*/0")
+        (log / "floors" / "1000").touch()
+        refusal = cluster.firstlight.fail("cluster", "up", dir=tmp_path)
+        cluster.down()
+        s3.write(re.search(rf"{prefix}/store/\S+/accept-loss", refusal)[0], b"")
+        cluster.up()
+        wait_until(lambda: streams.status(cluster, "scans")["partitions"][0]["halted"], "the stream has stopped")
+
+
 def test_the_cache_outlives_a_restart_and_a_refresh_and_its_damage_is_harmless(
     s3, prefix, firstlight, reference_oracle, reference, tmp_path
 ):

@@ -1,12 +1,13 @@
 """A stream whose own log has lost something goes on when it is told to, and says what it lacks."""
 
 import time
+from pathlib import Path
 
 import pytest
 
 import firstlight
 from support.binary import Firstlight
-from support.cluster import running_cluster
+from support.cluster import Cluster, running_cluster
 from support.live_stream import restart_every_node
 from support.machines import SMALL, away, flip_a_bit
 from support.scans import answer, create, deliver, status, tabled, windows, within
@@ -39,6 +40,7 @@ def test_after_decided_batches_are_lost_the_rest_count_once_and_no_query_reads_a
         kept = [1, 2] if damage == "flipped_bit" else [0, 1]
         cluster.up()
         assert within(60, lambda: has_stopped(api))
+        assert cluster.run("stream", "list").split()[-1] == "stopped"
 
         said = cluster.run("stream", "resume", "scans")
         assert "Resumed" in said
@@ -53,21 +55,40 @@ def test_after_decided_batches_are_lost_the_rest_count_once_and_no_query_reads_a
         assert answer(api, "SELECT count(*) AS n FROM scans_rejected WHERE why LIKE '%goes on at%'") == [{"n": 1}]
 
 
+def halt_before_an_undecided_batch(cluster: Cluster, now: int) -> Path:
+    """Record 0 is in the table, offset 1 is lost, and record 1 is in the file that this returns."""
+    api = cluster.api
+    create(api, "1s", partitions=1, idle="1h")
+    cluster.run("stream", "create", "twin", schema=SCHEMA, time="scan_time", lateness="1s", partitions=1)
+    ours, twins = (next(cluster.folder.glob(f"shared/log/*{name}*/0/messages")) for name in ("scans", "twin"))
+    deliver(api, [scan(0, now)], "0")
+    post(api, "twin", [scan(1, now)], "1")
+    undecided = (twins / "0").read_bytes()
+    assert within(60, lambda: tabled(api) == 1)
+    cluster.down()
+    (ours / "2").write_bytes(undecided)
+    cluster.up()
+    assert within(60, lambda: has_stopped(api))
+    return ours / "2"
+
+
+def test_a_salvaged_batch_is_known_by_its_key_though_the_log_then_loses_it_too(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        api, now = cluster.api, int(time.time())
+        salvaged = halt_before_an_undecided_batch(cluster, now)
+        assert within(60, lambda: ids(api) == [0, 1])
+        flip_a_bit(salvaged, 100)
+        cluster.run("stream", "resume", "scans")
+        deliver(api, [scan(1, now)], "1")
+        deliver(api, [scan(2, now)], "2")
+        assert within(60, lambda: 2 in ids(api))
+        assert ids(api) == [0, 1, 2]
+
+
 def test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys(tmp_path):
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
         api, now = cluster.api, int(time.time())
-        create(api, "1s", partitions=1, idle="1h")
-        cluster.run("stream", "create", "twin", schema=SCHEMA, time="scan_time", lateness="1s", partitions=1)
-        ours, twins = (next(cluster.folder.glob(f"shared/log/*{name}*/0/messages")) for name in ("scans", "twin"))
-        deliver(api, [scan(0, now)], "0")
-        post(api, "twin", [scan(1, now)], "1")
-        undecided = (twins / "0").read_bytes()
-        assert within(60, lambda: tabled(api) == 1)
-        cluster.down()
-        (ours / "2").write_bytes(undecided)
-        cluster.up()
-        assert within(60, lambda: has_stopped(api))
-
+        halt_before_an_undecided_batch(cluster, now)
         (lost,) = firstlight.connect(cluster.folder).resume_stream("scans")
         assert "lost offset 1" in lost
         deliver(api, [scan(1, now)], "1")

@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{FormerLateness, Head, MIN_TIME, Micros, Position, Revision, Rules, StreamDefinition, StreamId, micros};
-use crate::stored;
+use crate::{NodeId, stored};
 
 /// What is stored of a stream, at one revision.
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,6 +91,24 @@ impl StreamEntry {
     /// Where a partition starts, if that is stored.
     pub fn start_of(&self, partition: u32) -> Option<PartitionStart> {
         self.starts.get(partition as usize).copied().flatten()
+    }
+
+    /// The position of a partition that has decided nothing.
+    pub fn first_position(&self, partition: u32) -> Position {
+        let Some(start) = self.start_of(partition) else { return Position::start(0) };
+        Position { watermark: start.added_at.unwrap_or(MIN_TIME), ..Position::start(start.offset) }
+    }
+
+    /// The head of a partition that has had no sequencer.
+    pub fn first_head(&self, partition: u32, sequencer: NodeId) -> Head {
+        // A partition that was added held nothing when the stream was created, so it has no history to survey.
+        let caught_up = self.start_of(partition).and_then(|start| start.added_at).map_or(MIN_TIME, |_| self.created);
+        Head {
+            position: self.first_position(partition),
+            caught_up,
+            revision: self.revision,
+            ..Head::start(sequencer, 0)
+        }
     }
 
     /// Whether this is the stream's definition, or the one that it was created with. So a script that creates a stream

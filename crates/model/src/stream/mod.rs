@@ -11,6 +11,7 @@ mod entry;
 pub mod parts;
 mod pins;
 pub mod retention;
+pub mod salvage;
 mod status;
 mod topic_history;
 mod unknown_keys;

@@ -218,8 +218,13 @@ impl SharedStore {
 
     /// How many bytes an object takes, or zero if there is none.
     pub async fn size_of(&self, key: &str) -> Result<u64, Failure> {
+        Ok(self.size_if_present(key).await?.unwrap_or(0))
+    }
+
+    /// How many bytes an object takes, if there is one.
+    pub(crate) async fn size_if_present(&self, key: &str) -> Result<Option<u64>, Failure> {
         let object = found(self.objects.head(&path_of(key)?).await).map_err(|error| failed("read", key, error))?;
-        Ok(object.map_or(0, |object| object.size))
+        Ok(object.map(|object| object.size))
     }
 
     /// Where an object is, as a table's path would name it.

@@ -28,8 +28,9 @@ const SEARCHED_AT_ONCE: usize = 64;
 impl Stream {
     /// Each partition's current position.
     pub async fn positions(&self) -> Result<Vec<Position>, Failure> {
-        let position =
-            |(partition, head): (u32, Option<Head>)| head.map_or(self.first_position(partition), |it| it.position);
+        let position = |(partition, head): (u32, Option<Head>)| {
+            head.map_or(self.entry.first_position(partition), |it| it.position)
+        };
         Ok((0..).zip(self.heads().await?).map(position).collect())
     }
 

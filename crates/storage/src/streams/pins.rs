@@ -110,7 +110,8 @@ impl Stream {
         floor: u64,
         is_past: impl Fn(&Decision) -> bool,
     ) -> Result<Position, Failure> {
-        let mut found = self.head(partition).await?.map_or(self.first_position(partition), |(head, _)| head.position);
+        let mut found =
+            self.head(partition).await?.map_or(self.entry.first_position(partition), |(head, _)| head.position);
         let mut low = floor;
         while low < found.seq {
             let middle = low.midpoint(found.seq);

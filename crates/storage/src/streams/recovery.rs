@@ -106,7 +106,7 @@ impl Streams {
         let prefix = checkpoints_prefix(stream.id(), partition);
         match keys.iter().filter(|key| key.starts_with(&prefix)).max() {
             Some(key) => self.read_moved(key).await,
-            None if first_offset <= stream.first_position(partition).offset => Ok(Checkpoint::default()),
+            None if first_offset <= stream.entry.first_position(partition).offset => Ok(Checkpoint::default()),
             None => Err(self.not_moved(&prefix)),
         }
     }

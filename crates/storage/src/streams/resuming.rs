@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use firstlight_model::Failure;
+use firstlight_model::stream::salvage::SalvageProgress;
 use firstlight_model::stream::{Decision, Head, Loss, Micros, PartitionStart, Position};
 use futures::{StreamExt, TryStreamExt};
 
@@ -24,9 +25,6 @@ const TABLING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most offsets by which a stream's own log is filled up again after it has been cut short.
 const PADDING_MAX: u64 = 1 << 20;
 const APPENDS_AT_ONCE: usize = 64;
-
-/// A head holds this many of the salvaged batches' keys, which are the latest.
-const KEYS_MAX: usize = 4096;
 
 impl Streams {
     /// Resumes a stream's halted partitions, if it has any. Returns what was lost at its last resumption.
@@ -102,18 +100,11 @@ impl Stream {
 
         let offset = if let Some(offset) = self.entry.offset_to_resume_at(partition, head, tabled, first..end) {
             offset
-        } else if tabled.offset.max(first) < from.offset.min(held_end) {
-            return Ok(None);
         } else {
-            let start = Position { watermark: tabled.watermark, ..from };
-            let (salvaged, keys) =
-                Salvage::start(self.clone(), partition, head, start)?.count_until(tabled.offset, clock)?;
-            decision.to = Position { watermark: from.watermark, ..salvaged };
-            decision.keys = keys[keys.len().saturating_sub(KEYS_MAX)..].to_vec();
-            let is_timed_alike = tabled.watermark == from.watermark || salvaged.counts.rows() == from.counts.rows();
-            is_break |= tabled_rows != salvaged.counts.rows() || !is_timed_alike;
-            decision.to.counts.late += tabled_rows.saturating_sub(salvaged.counts.rows());
-            let offset = tabled.offset.max(from.offset).max(first);
+            let progress = SalvageProgress { decided: from, tabled, tabled_rows };
+            let Some(offset) = progress.offset_to_resume_at(first..held_end) else { return Ok(None) };
+            let (salvaged, batches) = Salvage::recount(self.clone(), partition, head, tabled, clock)?;
+            is_break = progress.account(&mut decision, salvaged, &batches);
             runtime.block_on(self.pad_log(partition, offset.saturating_sub(end)))?;
             offset
         };

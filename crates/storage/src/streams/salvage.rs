@@ -2,17 +2,17 @@
 //!
 //! Windows stay stopped until the stream is resumed, since they would lack the lost records. Each loss is noted in `NAME_rejected`.
 //!
-//! Invariant: a batch that the sequencer left out, or would have, is left out here too.
+//! Invariant: a batch's key is in a decision, or is noted in the shared store, before the batch is in the table. So a resend is
+//! known for one even if the log goes on to lose the batch.
 
-use std::collections::HashSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
+use firstlight_model::stream::salvage::SalvageFilter;
 use firstlight_model::stream::{BatchId, Head, Micros, PAGE_DECISIONS, Position};
 
-use super::{ChunkBuilder, ChunkRows, Stream};
+use super::{ChunkBuilder, ChunkRows, Stream, decode, encode};
 
 const READ_TIME: Duration = Duration::from_secs(3);
 
@@ -24,17 +24,48 @@ pub struct Salvage {
     tabled_offset: u64,
     /// The next offset to read, and the watermark by which its records are timed.
     position: Position,
-    /// The offsets that known decisions cover, and those of them that were left out as duplicates.
-    decided: Vec<Range<u64>>,
-    duplicates: HashSet<u64>,
-    keys: HashSet<u128>,
-    /// The batches that it has taken, and whose senders may send them again.
-    taken: Vec<BatchId>,
+    filter: SalvageFilter,
+    /// The batches that it has taken and not yet noted, and whose senders may send them again, with their offsets.
+    taken: Vec<(u64, BatchId)>,
+    /// Where they are noted.
+    notes_folder: String,
 }
 
 impl Salvage {
     /// Starts at `tabled`, the table's position, in the partition whose last head is `head`.
     pub fn start(stream: Arc<Stream>, partition: u32, head: &Head, tabled: Position) -> Result<Salvage, Failure> {
+        let salvaged = noted_batches(&stream, partition, head, tabled.offset)?;
+        Salvage::new(stream, partition, head, tabled, &salvaged)
+    }
+
+    /// Reads again what a table has salvaged beyond `head`, up to `tabled`. Returns the position after it, and its batches that
+    /// have their senders' keys.
+    pub(super) fn recount(
+        stream: Arc<Stream>,
+        partition: u32,
+        head: &Head,
+        tabled: Position,
+        clock: Micros,
+    ) -> Result<(Position, Vec<BatchId>), Failure> {
+        let mut batches = noted_batches(&stream, partition, head, tabled.offset)?;
+        let start = Position { watermark: tabled.watermark, ..head.position };
+        let (mut salvage, mut reached) = (Salvage::new(stream.clone(), partition, head, start, &[])?, start.offset);
+        while salvage.next_before(tabled.offset, clock)?.is_some() {
+            if std::mem::replace(&mut reached, salvage.position.offset) == salvage.position.offset {
+                return Err(Failure::Transient(format!("the log of the stream {} does not answer", stream.name())));
+            }
+        }
+        batches.extend(salvage.taken.into_iter().map(|(_, batch)| batch));
+        Ok((salvage.position, batches))
+    }
+
+    fn new(
+        stream: Arc<Stream>,
+        partition: u32,
+        head: &Head,
+        tabled: Position,
+        salvaged: &[BatchId],
+    ) -> Result<Salvage, Failure> {
         let (mut decisions, runtime) = (head.page.clone(), &stream.stores.runtime);
         let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
         for page in head.keys_from.min(tabled.seq) / PAGE_DECISIONS..last_page {
@@ -43,13 +74,11 @@ impl Salvage {
                 page => decisions.extend_from_slice(&page?),
             }
         }
-        let untabled = || decisions.iter().filter(|decision| decision.from.seq >= tabled.seq);
         Ok(Salvage {
             tabled_offset: tabled.offset,
             position: Position { offset: tabled.offset.min(head.position.offset), ..tabled },
-            decided: untabled().map(|decision| decision.from.offset..decision.to.offset).collect(),
-            duplicates: untabled().flat_map(|decision| &decision.duplicates).copied().collect(),
-            keys: decisions.iter().flat_map(|decision| &decision.keys).map(|batch| batch.key).collect(),
+            filter: SalvageFilter::new(&decisions, tabled, salvaged),
+            notes_folder: notes_folder(&stream, partition, head),
             taken: Vec::new(),
             stream,
             partition,
@@ -58,25 +87,17 @@ impl Salvage {
 
     /// The next rows, and the offset after them. `None` if the log has no more for now.
     pub fn next(&mut self, clock: Micros) -> Result<Option<(ChunkRows, u64)>, Failure> {
-        self.next_before(u64::MAX, clock)
-    }
-
-    /// The position after the messages before `end`, and the batches among them that have their senders' keys.
-    pub(super) fn count_until(mut self, end: u64, clock: Micros) -> Result<(Position, Vec<BatchId>), Failure> {
-        let mut reached = self.position.offset;
-        while self.next_before(end, clock)?.is_some() {
-            if std::mem::replace(&mut reached, self.position.offset) == self.position.offset {
-                return Err(Failure::Transient(format!(
-                    "the log of the stream {} does not answer",
-                    self.stream.name()
-                )));
-            }
+        let (first, next) = (self.position.offset, self.next_before(u64::MAX, clock)?);
+        if !self.taken.is_empty() {
+            let (stores, key) =
+                (&self.stream.stores, format!("{}/{first}-{}", self.notes_folder, self.position.offset));
+            stores.runtime.block_on(stores.store.put(&key, encode(&std::mem::take(&mut self.taken))))?;
         }
-        Ok((self.position, self.taken))
+        Ok(next)
     }
 
     fn next_before(&mut self, limit: u64, clock: Micros) -> Result<Option<(ChunkRows, u64)>, Failure> {
-        let Salvage { stream, partition, tabled_offset, position, decided, duplicates, keys, taken } = self;
+        let Salvage { stream, partition, tabled_offset, position, filter, taken, .. } = self;
         let (log, mut builder) = (stream.log(*partition), ChunkBuilder::new(stream));
         let (first, end) = stream.stores.runtime.block_on(log.bounds())?;
         let end = end.min(limit);
@@ -85,12 +106,10 @@ impl Salvage {
         }
         let mut next = position.offset;
         let read = log.reader(next)?.read(Instant::now() + READ_TIME, end, &mut |message| {
-            let is_new_key = stream.key_of(&message).is_none_or(|(batch, _)| keys.insert(batch.key));
-            let is_decided = decided.iter().any(|offsets| offsets.contains(&message.offset));
-            let counts = if is_decided { !duplicates.contains(&message.offset) } else { is_new_key };
-            if counts && message.offset >= *tabled_offset {
+            let batch = stream.key_of(&message).map(|(batch, _)| batch);
+            if filter.admit(message.offset, batch) && message.offset >= *tabled_offset {
                 match builder.push(&message) {
-                    Ok(()) => taken.extend(stream.key_of(&message).filter(|_| message.awaits_verdict()).map(|it| it.0)),
+                    Ok(()) => taken.extend(batch.filter(|_| message.awaits_verdict()).map(|it| (message.offset, it))),
                     Err(Failure::Permanent(why)) => builder.note_loss(message.offset, why),
                     Err(failure) => return Err(failure),
                 }
@@ -111,4 +130,24 @@ impl Salvage {
         *position = Position { offset, ..classified };
         Ok(Some((rows, offset.max(*tabled_offset))))
     }
+}
+
+/// Each halt has a folder of its own.
+fn notes_folder(stream: &Stream, partition: u32, head: &Head) -> String {
+    format!("streams/{}/salvaged/{partition}-{}", stream.id(), head.position.seq)
+}
+
+/// The batches before the offset `end` that have been noted since the partition halted at `head`, in order.
+fn noted_batches(stream: &Stream, partition: u32, head: &Head, end: u64) -> Result<Vec<BatchId>, Failure> {
+    let (stores, mut noted) = (&stream.stores, Vec::<(u64, BatchId)>::new());
+    for key in stores.runtime.block_on(stores.store.list(&notes_folder(stream, partition, head)))? {
+        match stores.runtime.block_on(stores.store.get(&key)) {
+            Ok(Some(bytes)) => noted.extend(decode::<Vec<(u64, BatchId)>>(&bytes)?),
+            // The log is the other copy.
+            Ok(None) | Err(Failure::Damaged(_)) => {}
+            Err(failure) => return Err(failure),
+        }
+    }
+    noted.sort_by_key(|&(offset, _)| offset);
+    Ok(noted.into_iter().filter(|&(offset, _)| offset < end).map(|(_, batch)| batch).collect())
 }

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use firstlight_model::stream::{
-    Decision, Head, MIN_TIME, PARTITIONS_MAX, PartitionStart, Position, TopicStart, micros,
-};
+use firstlight_model::stream::{Decision, Head, PARTITIONS_MAX, PartitionStart, TopicStart, micros};
 use firstlight_model::{Failure, NodeId, Since};
 use futures::future::try_join_all;
 
@@ -42,22 +40,12 @@ impl Stream {
         Ok(offsets.into_iter().zip(bounds).map(start).collect())
     }
 
-    /// The position of a partition that has decided nothing.
-    pub fn first_position(&self, partition: u32) -> Position {
-        let Some(start) = self.entry.start_of(partition) else { return Position::start(0) };
-        Position { watermark: start.added_at.unwrap_or(MIN_TIME), ..Position::start(start.offset) }
-    }
-
     /// The head of a partition that has had no sequencer.
     pub async fn first_head(&self, partition: u32, sequencer: NodeId) -> Result<Head, Failure> {
-        let start = self.entry.start_of(partition);
-        if start.is_none() && self.definition().topic.is_some() {
+        if self.entry.start_of(partition).is_none() && self.definition().topic.is_some() {
             return Ok(Head::start(sequencer, self.log(partition).bounds().await?.0));
         }
-        // A partition that was added held nothing when the stream was created, so it has no history to survey.
-        let caught_up = start.and_then(|start| start.added_at).map_or(MIN_TIME, |_| self.entry.created);
-        let (position, revision) = (self.first_position(partition), self.revision());
-        Ok(Head { position, caught_up, revision, ..Head::start(sequencer, 0) })
+        Ok(self.entry.first_head(partition, sequencer))
     }
 
     /// The offset before which a partition's messages are older than the stream, if that is known.

@@ -98,7 +98,7 @@ impl Stream {
             }
         }
         let (store, acceptance) = (&self.stores.store, format!("streams/{}/accept-loss", self.id()));
-        if missing == 0 || store.reader(&acceptance).await?.is_some() || self.is_gone().await? {
+        if missing == 0 || store.size_if_present(&acceptance).await?.is_some() || self.is_gone().await? {
             return Ok(None);
         }
         Ok(Some(format!(
