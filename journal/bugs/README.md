@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
-| Wrong answers | 200 | 0 |
-| Crashes and hangs | 53 | 0 |
+| Wrong answers | 201 | 0 |
+| Crashes and hangs | 54 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 123 | 22 |
-| **All** | 435 | 23 |
+| Other broken promises | 124 | 22 |
+| **All** | 438 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -221,6 +221,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
 | [A pause of 8 s in a load of old records makes the rest of them late](streams-pause-makes-a-load-late.md) | fixed | new |
 | [The 30 s of refusals after a long freeze make the rest of a load of old records late](streams-refusals-after-freeze-taken-for-silence.md) | fixed | new |
+| [A resent batch counts twice if a stopped stream's log lost it after it was salvaged](streams-salvaged-key-is-forgotten.md) | fixed | new |
 | [One broker with a slow clock makes good records of an existing topic `future`](streams-slow-broker-makes-records-future.md) | fixed | new |
 | [A batch that takes longer than `--idle` to arrive makes the rest of a load of old records late](streams-slow-upload-taken-for-silence.md) | fixed | new |
 | [A table that is added while a stream or a query of its name is being made hides it](streams-table-races-for-the-name.md) | fixed | new |
@@ -320,6 +321,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Two nodes that accept one loss can make the cluster take its metadata store for restored](store-accepted-twice-condemns-metadata.md) | fixed | new |
 | [On a saturated disk, a node on the embedded stores piles up blocked threads](store-saturated-disk-takes-every-thread.md) | fixed | new |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
+| [On S3, no node starts even after the loss of a stream's log has been accepted](streams-loss-cannot-be-accepted-on-s3.md) | fixed | new |
 | [An old copy of the `--store` folder that is mounted for a moment stops a stream for good](streams-old-copy-halts-a-stream.md) | fixed | new |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |
 | [A log line that cannot be written kills its thread, and acknowledged records never reach the table](streams-task-dies-unnoticed.md) | fixed | streams 1 |
@@ -389,6 +391,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | fixed | new |
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
+| [A job that is cancelled just as it outlives its build can start again all the same](jobs-cancelled-job-starts-again.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
 | [A small node's own code can take it past its memory, just after it has released that code](jobs-code-pages-pass-a-small-budget.md) | fixed | new |
 | [A node that has drained can be given map tasks in the second before it exits](jobs-drained-node-is-given-work.md) | fixed | new |

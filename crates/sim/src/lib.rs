@@ -22,6 +22,8 @@
 //! | `checks`, `marks` | one check for each promise, and proof that the rare branches ran |
 //! | `sinks` | a separate model, of one sink and its destination |
 //! | `revisions` | a separate model, of one partition of a stream that is altered and has a retention |
+//! | `growth`, `salvage` | separate models, of a topic that gains partitions, and of a stream's own log that loses messages |
+//! | `restarts` | a separate model, of a batch job that starts again on another build |
 //! | `load` | a separate model, of many jobs that compete for a large cluster: `firstlight-sim load 400 2` |
 
 mod checks;
@@ -29,14 +31,17 @@ mod clients;
 mod coordinator_driver;
 mod data;
 mod faults;
+mod growth;
 mod health;
 mod load;
 mod marks;
 mod network;
 mod node;
 mod outcome;
+mod restarts;
 mod revisions;
 mod rng;
+mod salvage;
 mod scenario;
 mod sinks;
 mod stages;
@@ -47,10 +52,13 @@ mod world;
 
 pub use checks::{Check, Violation};
 pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
+pub use growth::{GrowthFlaw, run_growth};
 pub use load::{Load, Waits};
 pub use marks::Mark;
 pub use outcome::{CallTimes, OpeningCosts, Outcome, SeedReport};
+pub use restarts::{RestartFlaw, RestartPromise, run_restart};
 pub use revisions::{Flaw, StreamPromise, StreamRun, run_stream};
+pub use salvage::{SalvageFlaw, run_salvage};
 pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
 pub use sinks::{Deliveries, run_sink};
 pub use windows::SimStream;

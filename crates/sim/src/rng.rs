@@ -25,6 +25,10 @@ impl Rng {
         range.start() + self.below(u64::from(range.end() - range.start()) + 1) as u32
     }
 
+    pub(crate) fn index_below(&mut self, count: usize) -> usize {
+        self.below(count as u64) as usize
+    }
+
     pub(crate) fn percent(&mut self, chance: u32) -> bool {
         chance > 0 && self.below(100) < u64::from(chance)
     }

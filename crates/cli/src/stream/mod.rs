@@ -111,7 +111,8 @@ impl StreamCommand {
             StreamCommand::List { remote } => {
                 let streams = remote.client()?.streams().await?;
                 streams.iter().for_each(warn);
-                let names = ["stream", "partitions", "on time", "late", "future", "rejected", "lag", "watermark"];
+                let names =
+                    ["stream", "partitions", "on time", "late", "future", "rejected", "lag", "watermark", "state"];
                 output::print(Table::new(names, streams.iter().map(row).collect()).lines())
             }
             StreamCommand::Recover { name, id, remote } => {
@@ -171,5 +172,7 @@ fn row(StreamStatus { name, records, partitions, watermark, .. }: &StreamStatus)
     let counts = [partitions.len() as u64, records.on_time, records.late, records.future, records.rejected].map(count);
     let lag = partitions.iter().map(|partition| partition.lag_messages).sum::<Option<u64>>();
     let watermark = watermark.map_or("-".to_owned(), |time| time.format("%F %T").to_string());
-    [&[Cell::text(name)], &counts[..], &[lag.map_or(Cell::Number("?".into()), count), Cell::text(&watermark)]].concat()
+    let state = if partitions.iter().any(|partition| partition.halted.is_some()) { "stopped" } else { "running" };
+    let progress = [lag.map_or(Cell::Number("?".into()), count), Cell::text(&watermark), Cell::text(state)];
+    [&[Cell::text(name)], &counts[..], &progress].concat()
 }

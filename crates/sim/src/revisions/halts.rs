@@ -9,7 +9,7 @@ impl World {
     pub(super) fn expire_log(&mut self) {
         if self.entry().definition.topic.is_some() {
             let least = self.tabled().offset.max(self.log_start);
-            self.log_start = least + self.any_below(self.log.len() + 1 - least as usize) as u64;
+            self.log_start = least + self.rng.index_below(self.log.len() + 1 - least as usize) as u64;
         }
     }
 

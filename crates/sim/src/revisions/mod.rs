@@ -41,7 +41,9 @@ pub enum StreamPromise {
     NoRecordTwice,
     /// The table passes over no record that the log still holds.
     NoRecordSkipped,
-    /// Once the faults are over, every record reaches the table and then expires.
+    /// No window closes while any partition has an unread record of it.
+    WindowsAreWhole,
+    /// Once the faults are over, every record is read, and expires if it is due to.
     Progress,
 }
 
@@ -115,7 +117,7 @@ pub fn run_stream(seed: u64, flaw: Option<Flaw>) -> Result<StreamRun, StreamProm
     demand(is_done, StreamPromise::Progress).map(|()| world.run)
 }
 
-fn demand(holds: bool, promise: StreamPromise) -> Result<(), StreamPromise> {
+pub(crate) fn demand(holds: bool, promise: StreamPromise) -> Result<(), StreamPromise> {
     if holds { Ok(()) } else { Err(promise) }
 }
 
@@ -158,10 +160,6 @@ impl World {
         micros(self.entries[revision as usize - 1].definition.lateness)
     }
 
-    fn any_below(&mut self, count: usize) -> usize {
-        self.rng.within(0..=count as u32 - 1) as usize
-    }
-
     fn step(&mut self) -> Result<(), StreamPromise> {
         self.elapsed += millis(1) + self.rng.up_to(millis(200));
         match self.rng.within(0..=199) {
@@ -172,19 +170,22 @@ impl World {
                 self.elapsed += self.rng.up_to(RETENTION_MAX);
             }
             3..5 => {
-                let known =
-                    if self.rng.percent(30) { self.any_below(self.entries.len()) } else { self.entries.len() - 1 };
+                let known = if self.rng.percent(30) {
+                    self.rng.index_below(self.entries.len())
+                } else {
+                    self.entries.len() - 1
+                };
                 self.start_process(self.entries[known].clone());
             }
             5 if self.rng.percent(20) => self.expire_log(),
             6..9 => self.accept_loss(),
             9..70 => self.send(),
             70..130 if !self.sequencers.is_empty() => {
-                let (process, shown) = (self.any_below(self.sequencers.len()), self.rng.pick(&[0, 1, 1, 2, 5]));
+                let (process, shown) = (self.rng.index_below(self.sequencers.len()), self.rng.pick(&[0, 1, 1, 2, 5]));
                 self.sequence(process, shown)?;
             }
             130..160 if !self.writers.is_empty() => {
-                let process = self.any_below(self.writers.len());
+                let process = self.rng.index_below(self.writers.len());
                 self.write_table(process)?;
             }
             160.. => self.step_job()?,

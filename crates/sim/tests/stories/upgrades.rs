@@ -1,6 +1,7 @@
 //! Stories of rolling upgrades. No message passes between the two builds, and neither reads the other's checkpoints.
 
-use firstlight_sim::SimStream;
+use firstlight_protocol::RestartStep;
+use firstlight_sim::{RestartFlaw, RestartPromise, SimStream, run_restart};
 
 use super::windows::{live, run_out};
 use super::*;
@@ -48,5 +49,19 @@ fn a_batch_job_finishes_on_its_own_build_though_most_nodes_have_the_new_one() {
         let job_state = outcome.job_state.unwrap();
         assert_eq!(job_state.ending, Some(Ending::Finished));
         assert!(job_state.coordinator.seat >= 5 && job_state.reduce_tasks.iter().all(|task| task.node.seat >= 5));
+    }
+}
+
+#[test]
+fn a_batch_job_that_outlives_its_build_starts_again_unless_it_is_cancelled() {
+    let seeds = || 0..20_000;
+    let runs = Vec::from_iter(seeds().map(|seed| run_restart(seed, None).map_err(|broken| (seed, broken)).unwrap()));
+    assert!(runs.contains(&true) && runs.contains(&false));
+    for (flaw, promise) in [
+        (RestartFlaw::Skips(RestartStep::Forbid), RestartPromise::CancelHolds),
+        (RestartFlaw::Skips(RestartStep::CheckBegun), RestartPromise::StartsAgain),
+        (RestartFlaw::RemovesTheHintFirst, RestartPromise::StartsAgain),
+    ] {
+        assert_eq!(seeds().find_map(|seed| run_restart(seed, Some(flaw)).err()), Some(promise), "{flaw:?}");
     }
 }
