@@ -12,7 +12,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use firstlight_storage::secrets;
@@ -39,18 +39,19 @@ const HOLDER: &str = r#"
             elif [ -e "$place" ]; then mount -n --bind /dev/null "$place"; fi
         done
         exec unshare --map-user="$user" --map-group="$group" --mount sh -c "head -c 1 /dev/zero; read -r _"'
-    command -v nsenter >/dev/null &&
-        exec unshare --map-root-user --mount sh -ec "$cover" cover "$(id -u)" "$(id -g)" "$@"
+    exec unshare --map-root-user --mount sh -ec "$cover" cover "$(id -u)" "$(id -g)" "$@"
 "#;
 
 /// The namespaces of one job on one node.
 pub(super) struct Namespaces {
     holder: Child,
+    nsenter: PathBuf,
 }
 
 impl Namespaces {
     /// Creates the namespaces. This fails where they are forbidden, as in many containers.
     pub(super) fn create(write_rules: &WriteRules) -> io::Result<Namespaces> {
+        let nsenter = find_nsenter()?;
         let mut holder = Command::new(SHELL);
         holder.args(["-c", HOLDER, "holder"]);
         for (path, access) in write_rules.mounts()? {
@@ -58,7 +59,7 @@ impl Namespaces {
         }
         holder.arg("--").args(secrets::protected_paths()).env_clear().env("PATH", TOOLS);
         let holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-        let mut namespaces = Namespaces { holder };
+        let mut namespaces = Namespaces { holder, nsenter };
         let mut unmounted = Vec::new();
         BufReader::new(namespaces.holder.stdout.take().ok_or(io::ErrorKind::BrokenPipe)?)
             .read_until(0, &mut unmounted)?;
@@ -77,7 +78,7 @@ impl Namespaces {
     /// A command whose [signals are scoped](super::signal_scope) may not look at the holder, so it inherits handles on
     /// the namespaces. Drop them once it has started: until then, whatever else the node starts inherits them too.
     pub(super) fn wrap(&self, command: &Command, folder: &Path) -> io::Result<(Command, Vec<OwnedFd>)> {
-        let mut wrapped = Command::new("nsenter");
+        let mut wrapped = Command::new(&self.nsenter);
         wrapped.env_clear().env("PATH", TOOLS);
         let mut handles = Vec::new();
         for (option, kind) in [("user", "user"), ("mount", "mnt")] {
@@ -94,6 +95,13 @@ impl Namespaces {
     }
 }
 
+/// The whole path. To search for a program in another `PATH` than its own, the standard library forks the node. That
+/// copies its page tables, and makes each page of its heap fault again.
+fn find_nsenter() -> io::Result<PathBuf> {
+    let found = std::env::split_paths(TOOLS).map(|folder| folder.join("nsenter")).find(|path| path.is_file());
+    found.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "there is no nsenter"))
+}
+
 #[expect(unsafe_code, reason = "the standard library opens every file with close-on-exec")]
 fn inheritable(file: File) -> io::Result<OwnedFd> {
     // SAFETY: the descriptor is open, and the call only clears its flags.
@@ -107,5 +115,33 @@ impl Drop for Namespaces {
     fn drop(&mut self) {
         // These calls fail only if the holder has already exited.
         self.holder.kill().and_then(|()| self.holder.wait()).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local! {
+        static FORKS: Cell<u32> = const { Cell::new(0) };
+    }
+
+    extern "C" fn count_fork() {
+        FORKS.set(FORKS.get() + 1);
+    }
+
+    #[test]
+    #[expect(unsafe_code, reason = "the standard library does not say how it started a process")]
+    fn starting_a_command_does_not_fork_the_node() {
+        // Any process will do for the holder, since the command need not get far.
+        let holder = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let namespaces = Namespaces { holder, nsenter: find_nsenter().unwrap() };
+        let (mut command, _handles) = namespaces.wrap(&Command::new("true"), Path::new("/")).unwrap();
+        // SAFETY: the handler only counts, in the thread that is about to fork.
+        assert_eq!(unsafe { libc::pthread_atfork(Some(count_fork), None, None) }, 0);
+        command.current_dir("/").stderr(Stdio::null()).status().unwrap();
+        assert_eq!(FORKS.get(), 0);
     }
 }
