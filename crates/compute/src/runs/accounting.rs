@@ -75,8 +75,9 @@ impl DerivedLimits {
         let threads = limits.threads.max(1) as u64;
         // Half of this holds a page of each input. The rest is for a window, its output and `combine`'s scratch.
         let merge_bytes = (limits.memory_bytes / 4 / threads).min(64 * MIB);
-        // Below 16 KiB a page's fixed costs dominate, so a tiny budget gives up fan-in instead.
-        let page_bytes = (merge_bytes / 128).clamp(16 * KIB, 256 * KIB);
+        // Below 64 KiB a page's fixed costs dominate, so a small budget gives up fan-in instead, down to twelve.
+        let page_bytes_min = if merge_bytes / 2 >= 12 * 64 * KIB { 64 * KIB } else { 16 * KIB };
+        let page_bytes = (merge_bytes / 128).clamp(page_bytes_min, 256 * KIB);
         DerivedLimits {
             held_bytes: limits.memory_bytes - merge_bytes * threads,
             disk_bytes: limits.disk_bytes,
