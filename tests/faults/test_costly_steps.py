@@ -3,17 +3,19 @@
 A case called "control" takes the same steps without the trigger.
 """
 
+import shutil
 import threading
 import time
 from contextlib import suppress
 from dataclasses import replace
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from support.api import RefusedError
-from support.binary import Firstlight
+from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import running_cluster
 from support.guarded import (
     cases,
@@ -202,3 +204,26 @@ def test_a_distinct_count_over_a_cross_join_stays_within_a_quarter_over_the_budg
             cluster.api.submit("SELECT count(DISTINCT a.id * 7 + b.id * 1000003) FROM scans a, others b")
             pid, limit_bytes = cluster.nodes[0].pid, 1.25 * (budget_mib << 20)
             assert not happens(lambda pid=pid, limit=limit_bytes: peak_memory_bytes(pid) > limit, 8)
+
+
+@pytest.mark.parametrize(
+    ("select", "others", "jobs"),
+    [
+        ("count(DISTINCT a.id * 7 + b.id * 1000003)", 300, 6),
+        ("median(a.id * 7 + b.id * 1000003), count(DISTINCT a.id + b.id * 1000003)", 100, 8),
+    ],
+    ids=["many groups", "one large group"],
+)
+def test_cross_joins_that_fill_the_heap_together_stay_within_a_quarter_over_the_budget(tmp_path, select, others, jobs):
+    # A fresh copy lies in the page cache's large folios, so nearly all of its code becomes resident.
+    binary = Path(shutil.copy(RELEASE_BUILD, tmp_path))
+    with guarded(tmp_path, binary=binary, memory="512MiB") as cluster:
+        pid = cluster.nodes[0].pid
+        for name, rows, block_rows in [("scans", 1_200_000, 8192), ("others", others, 50)]:
+            pq.write_table(pa.table({"id": range(rows)}), tmp_path / f"{name}.parquet", row_group_size=block_rows)
+            cluster.add_table(name, tmp_path / f"{name}.parquet")
+        # A node releases its code once, 2 s after its start. The queries must be planned after that.
+        time.sleep(2.5)
+        for job in range(jobs):
+            cluster.api.submit(f"SELECT {select} FROM scans a, others b -- {job}")
+        assert not happens(lambda: peak_memory_bytes(pid) > 1.25 * (512 << 20), 12)

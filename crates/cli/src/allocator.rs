@@ -7,6 +7,7 @@
 mod tests;
 
 use std::ffi::c_long;
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -49,8 +50,12 @@ const HUGE_PAGES_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
 /// free memory, faulting a gigabyte back in takes seconds.
 const KEEP_FREED_MS: c_long = 60_000;
 
-/// Code that has run once stays resident, and there is 90 MB of that. A smaller budget needs the room for state.
+/// Code that has run once stays resident, and there is over 100 MB of that. A smaller budget needs the room for state.
 const LEAST_BUDGET_FOR_ALL_CODE: ByteSize = ByteSize::mib(512);
+
+/// The budgets that releasing code helps to keep. The code that is in use passes a smaller one however often it is released,
+/// and all the code is little beside a larger one.
+const BUDGETS_THAT_RELEASE_CODE: Range<ByteSize> = ByteSize::mib(96)..ByteSize::gib(2);
 
 /// Code pages are released once after this long, because most start-up code never runs again.
 const START_UP: Duration = Duration::from_secs(2);
@@ -104,12 +109,14 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
                 hybrid_allocator::trim();
             }
             let has_started = starting_until.take_if(|until| *until < Instant::now()).is_some();
-            let lacks_room_for_code = is_near && budget < LEAST_BUDGET_FOR_ALL_CODE;
+            let may_release_code = is_near && BUDGETS_THAT_RELEASE_CODE.contains(&budget);
+            let lacks_room_for_code = may_release_code && budget < LEAST_BUDGET_FOR_ALL_CODE;
             if has_started || lacks_room_for_code {
                 machine::release_code_pages();
             }
-            if lacks_room_for_code {
-                release_code_above(full_bytes, &resident);
+            if may_release_code {
+                // The heap alone may fill the budget, so a larger node's code must give way too, once it is well over.
+                release_code_above(if lacks_room_for_code { full_bytes } else { budget.as_u64() / 8 * 9 }, &resident);
                 continue;
             }
             let period = Duration::from_millis(spare_bytes / GROWTH_BYTES_PER_MS);

@@ -7,8 +7,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_compute::HashRange;
+use firstlight_compute::budget::{self, Pause};
 use firstlight_compute::runs::{self, Purpose, Run, RunWriter, Snapshot};
+use firstlight_compute::{HashRange, Pages};
 use firstlight_model::{Failure, Label, StageId};
 use firstlight_protocol::{Digest, Piece, SMALL_PARCEL_CHUNKS};
 use firstlight_storage::shared::FrameReader;
@@ -18,7 +19,7 @@ use futures::future::try_join;
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::data::{Data, data_of};
-use super::program::YieldingProgram;
+use super::program::{Merger, YieldingProgram};
 use super::scope::JobScope;
 use crate::cluster::wire::decode;
 use crate::scheduler::{Pool, Priority, yield_now};
@@ -108,8 +109,9 @@ impl PageTransfer {
         let (job, group_bytes) = (scope.job.id, self.group_bytes());
         // A channel of one group is the backpressure: the next is encoded while the last is being sent, and no more.
         let (groups, mut encoded) = mpsc::channel(1);
+        let pages = self.read(snapshot, range, merger);
         let encode = async move {
-            let mut pages = snapshot.read(range, merger).peekable();
+            let mut pages = pages.peekable();
             while pages.peek().is_some()
                 && let Ok(slot) = groups.reserve().await
             {
@@ -156,9 +158,10 @@ impl PageTransfer {
         let (priority, job, group_bytes) = (scope.priority_to_send(&snapshot), scope.job.id, self.group_bytes());
         let mut writer = RunWriter::new(&scope.run_store, Purpose::Reducing);
         let (progress, mut merged) = watch::channel((0, 0));
+        let pages = self.read(snapshot, range, merger);
         let merge = async move {
             let (mut bytes, mut rows, mut reported_bytes) = (0, 0, 0);
-            for page in snapshot.read(range, merger) {
+            for page in pages {
                 let page = page?;
                 (bytes, rows) = (bytes + runs::used_bytes(&page), rows + page.rows() as u64);
                 // The writer remembers its failure, for `finish`.
@@ -235,6 +238,22 @@ impl PageTransfer {
         }
         let data = self.receive(&label, false, source).await.map_err(TransferError::into_failure)?;
         Ok(Some(Piece { label, digest, data }))
+    }
+
+    /// The merged pages of `range`. Each is made under the job's account, and only if there is room to encode it too, since one
+    /// group's values can make a page of any size.
+    fn read(&self, snapshot: Snapshot, range: HashRange, merger: Merger) -> Pages<'static> {
+        let mut pages = snapshot.read(range, merger);
+        if matches!(self.scope.priority_for(snapshot.bytes()), Priority::QuickOf(_)) {
+            return pages;
+        }
+        // The merger yields the thread by itself.
+        let (account, no_pause): (_, Pause) = (self.scope.account(), Arc::new(|| Ok(())));
+        let mut next_page = move || {
+            let page = pages.next().transpose()?;
+            budget::reserve_if_large(2 * page.as_ref().map_or(0, runs::used_bytes) as usize).map(|()| page)
+        };
+        Box::new(std::iter::from_fn(move || account.run(no_pause.clone(), &mut next_page).transpose()))
     }
 
     fn group_bytes(&self) -> usize {
