@@ -78,7 +78,7 @@ def run_one(arguments: argparse.Namespace) -> int:
     try:
         with run.with_a_stream() if arguments.stream else nullcontext(), run.under_load(activities):
             run.nemesis.inject_faults(kinds, arguments.faults, may_double=has_hosts, seconds=arguments.seconds)
-        if has_hosts and not arguments.kinds:
+        if {"hosts", "spills"} <= run.offers and not arguments.kinds:
             run.ask_with_full_disks([node.dir for node in run.rig.nodes])
         if arguments.faults and not arguments.kinds:
             run.ask_with_full_disks([run.rig.store])

@@ -45,6 +45,7 @@ class Client:
                 exchange.events.append((now(), event))
             exchange.trouble = command.stderr.read() or None
         exchange.status, exchange.closed = command.returncode, now()
+        request.is_awaited = False
         return request
 
     def run_over_http(self, question: Question, may_cancel: bool = True, **options) -> Request:
@@ -69,6 +70,7 @@ class Client:
                     wants_cancel = self._cancel(request).status != 200
         # A retry may come at any time, even after the end.
         self._submit(request, work, self.random.choice(self.rig.nodes))
+        request.is_awaited = False
         return request
 
     def observe(self) -> None:
@@ -82,7 +84,7 @@ class Client:
 
     def look_at_outputs(self) -> None:
         """Polls the output folders, like a program that waits for one to appear and knows nothing of jobs."""
-        for request in (it for it in self.record.requests[-60:] if "output" in it.options and not it.has_ended):
+        for request in (it for it in self.record.watched() if "output" in it.options and not it.has_ended):
             request.look_at_output(only_if_changed=True)
         time.sleep(RETRY_PAUSE_S / 5)
 

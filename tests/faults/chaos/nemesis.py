@@ -113,7 +113,7 @@ class Nemesis:
 
         The job must go on, and the client that submitted it must see that.
         """
-        for request in (it for it in self.record.requests[-60:] if it.job and not it.options.get("blocking")):
+        for request in (it for it in self.record.watched() if it.job and not it.options.get("blocking")):
             owner = request.exchanges[0].client
             wait_until(
                 lambda it=request, by=owner: _hears(by, it, after=fault.struck + NOTICE_S),

@@ -15,6 +15,8 @@ from support.events import ENDINGS, Event
 
 now = time.monotonic
 
+LATEST_WATCHED = 60
+
 Files = dict[str, str]
 """The text of a folder's files, by name."""
 
@@ -51,6 +53,8 @@ class Request:
     output_reads: list[tuple[float, Files | None]] = field(default_factory=list)
     """The contents of the job's output, each time that they had changed or a client had seen the job end.
     Each time is taken before the read."""
+    is_awaited: bool = True
+    """Whether the client that sent it is still waiting for its end."""
 
     def look_at_output(self, only_if_changed: bool = False) -> None:
         if "output" in self.options:
@@ -164,6 +168,11 @@ class Record:
     noticed: dict[str, int] = field(default_factory=dict)
     """For each sort of damage, how often the nodes' logs report it."""
     flow: Flow | None = None
+
+    def watched(self) -> list[Request]:
+        """The latest requests, and every older one that is still awaited."""
+        requests = list(self.requests)
+        return [it for it in requests[:-LATEST_WATCHED] if it.is_awaited] + requests[-LATEST_WATCHED:]
 
     def save(self, file: Path) -> None:
         with gzip.open(file, "wt", compresslevel=1) as output:

@@ -20,7 +20,7 @@ YOUNG_COVERAGE = 0.7
 
 
 def running(record: Record) -> list[Request]:
-    return [request for request in record.requests[-60:] if request.latest("started") and not request.has_ended]
+    return [request for request in record.watched() if request.latest("started") and not request.has_ended]
 
 
 @dataclass
