@@ -11,11 +11,14 @@ from pathlib import Path
 import pytest
 
 from support import data
+from support.api import RefusedError
 from support.binary import Firstlight
 from support.bugs import known_bug
+from support.clients import create_stream, line
 from support.cluster import Cluster, running_cluster
 from support.events import final
 from support.flaky_proxy import FlakyProxy, running_flaky_proxy
+from support.machines import NO_REPLY
 from support.processes import kill, wait_until
 from support.s3 import S3, running_s3, variables
 
@@ -219,6 +222,43 @@ def test_a_node_that_alone_cannot_reach_the_store_gives_up_its_roles_until_it_ca
 
         own_link.chances = {}
         wait_until(lambda: not standing_aside(), "the node takes work again")
+
+
+def test_a_node_that_alone_cannot_reach_the_store_sends_readers_of_windows_to_other_nodes(rig, s3):
+    cluster = rig.cluster
+
+    def first_window(node: int) -> list | str:
+        """The window's rows, or what the node gave in its place."""
+        try:
+            windows = (it["rows"] for it in cluster.nodes[node].api.watch(job) if it["type"] == "window")
+            return next(windows, "an empty stream")
+        except RefusedError as refusal:
+            return f"{refusal.status}: {refusal}"
+        except NO_REPLY:
+            return "a broken stream"
+
+    with running_flaky_proxy(s3.port) as own_link:
+        kill(cluster.nodes[0].pid)
+        cluster.firstlight = through(cluster.firstlight, own_link)
+        cluster.up()
+        create_stream(cluster, lateness="1s")
+        job = cluster.nodes[1].api.submit("SELECT max(id) AS id FROM TUMBLE(s, at, INTERVAL '1 second')", since="start")
+
+        def has_a_record_on_time() -> bool:
+            cluster.api.json("POST", "/v1/streams/s/records", line(7))
+            return cluster.api.json("GET", "/v1/streams/s")["records"]["on_time"] > 0
+
+        wait_until(has_a_record_on_time, "the stream has a record")
+        wait_until(lambda: first_window(1) == [{"id": 7}], "a window is published")
+
+        own_link.chances = {"stall": 1}
+        refused = re.compile("503: .*cannot reach the shared store")
+        wait_until(lambda: refused.match(str(first_window(0))), "the node refuses readers")
+        assert all(refused.match(first_window(0)) for _ in range(3))
+        wait_until(lambda: first_window(2) == [{"id": 7}], "another node has the window")
+
+        own_link.chances = {}
+        wait_until(lambda: first_window(0) == [{"id": 7}], "the node serves readers again")
 
 
 def test_builds_whose_table_is_out_of_reach_hold_up_no_other(firstlight, s3, folder, tmp_path):

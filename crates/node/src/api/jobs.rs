@@ -177,6 +177,9 @@ impl JobHandle {
     /// The job's events after the estimate or window numbered `after`. If this node cannot go on following the job, the
     /// channel closes without a last event, and the client should try another node.
     pub async fn follow_after(&self, after: u64) -> Result<mpsc::Receiver<Delivery>, Failure> {
+        if self.job.plan.continuous.is_some() {
+            self.api.followers.shared_store_cut.check()?;
+        }
         let job_state = self.api.followers.current_job_state(&self.job).await?;
         Ok(self.api.followers.follow(self.job.clone(), Start::After(after, Box::new(job_state))))
     }

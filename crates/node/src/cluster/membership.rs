@@ -16,13 +16,13 @@ use firstlight_model::api::NodeSummary;
 use firstlight_model::{Failure, JobId, NodeId, Placement, stored, vital};
 use firstlight_protocol::successor_in_larger_build;
 use firstlight_storage::meta::{Lease, Listing, MetaStore, Put};
-use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Exchange;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::lingering::{Lingering, REJOIN_TIME};
+use crate::cluster::starting::retry_step;
 use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "nodes/";
@@ -155,8 +155,8 @@ impl Membership {
         lease_time: Duration,
     ) -> Result<(Self, Lease), Failure> {
         let key = key_of(me.id);
-        let lease = retry_transient(|| meta.announce(&key, encode(me), lease_time)).await?;
-        let mut listings = retry_transient(|| meta.watch(PREFIX)).await?;
+        let lease = retry_step(meta, || meta.announce(&key, encode(me), lease_time)).await?;
+        let mut listings = retry_step(meta, || meta.watch(PREFIX)).await?;
 
         let (this_node, store, mut lingering) = (me.clone(), meta.clone(), Lingering::new());
         let publish = move |listing: &Listing, lingering: &mut Lingering<Member>| {
@@ -265,10 +265,10 @@ pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Fai
     let seat = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32;
     let key = format!("{SEATS_PREFIX}{seat:08x}");
     loop {
-        let last = retry_transient(|| meta.get(&key)).await?;
+        let last = retry_step(meta, || meta.get(&key)).await?;
         let incarnation = last.as_ref().map_or(Ok(0u32), |entry| stored::decode(&entry.value))? + 1;
         let expected = last.map(|entry| entry.version);
-        if let Put::Written(_) = retry_transient(|| meta.put_if(&key, expected, stored::encode(&incarnation))).await? {
+        if let Put::Written(_) = retry_step(meta, || meta.put_if(&key, expected, stored::encode(&incarnation))).await? {
             return Ok(NodeId { seat, incarnation });
         }
     }

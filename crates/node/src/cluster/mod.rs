@@ -14,6 +14,7 @@
 //! | `records` | jobs' plans and states in the metadata store |
 //! | `blobs` | content-addressed objects that can be garbage collected safely |
 //! | `quarantine` | keeps a query that brings one node down from going on to the others |
+//! | `starting` | lets this node's start outlast an outage of the metadata store |
 //! | `versions` | keeps different builds and storage formats apart |
 //! | `migrations` | brings up to date what an earlier format stored |
 //! | `rollback` | stops the cluster if its metadata store goes back in time |
@@ -31,6 +32,7 @@ pub(crate) mod quarantine;
 pub(crate) mod records;
 pub(crate) mod rollback;
 pub(crate) mod secret;
+pub(crate) mod starting;
 pub(crate) mod store_watch;
 pub(crate) mod versions;
 pub(crate) mod wire;

@@ -27,13 +27,13 @@ use firstlight_model::Failure;
 use firstlight_model::stored::{RecordReader, encode};
 use firstlight_storage::meta::{MetaStore, Put, Version};
 use firstlight_storage::objects::{Priority, with_urgency};
-use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::membership::Membership;
+use crate::cluster::starting::retry_step;
 
 const CLUSTER_KEY: &str = "cluster";
 const MARKERS: &str = "heartbeats";
@@ -77,15 +77,15 @@ impl RollbackDetector {
     /// not the store that the cluster has been using. `name` is what this node calls the store.
     pub(crate) async fn open(meta: &MetaStore, root: &SharedStore, name: &str) -> Result<RollbackDetector, Failure> {
         let drawn_id = rand::random();
-        let cluster = retry_transient(|| read_or_create(meta, root, name, drawn_id)).await?;
+        let cluster = retry_step(meta, || read_or_create(meta, root, name, drawn_id)).await?;
         let cluster_id = cluster.record.id;
         let store = part_of(root, cluster_id)?;
         // An older release left no id. Its markers show as well that this is the store which it used.
-        if cluster.marked.is_none() && !retry_transient(|| store.list(MARKERS)).await?.is_empty() {
-            retry_transient(|| store.write_identity(name)).await?;
+        if cluster.marked.is_none() && !retry_step(meta, || store.list(MARKERS)).await?.is_empty() {
+            retry_step(meta, || store.write_identity(name)).await?;
         }
         let detector = RollbackDetector { meta: meta.clone(), store: store.identified(), cluster_id };
-        retry_transient(|| detector.store.check_identity().and_then(|()| detector.check())).await?;
+        retry_step(meta, || detector.store.check_identity().and_then(|()| detector.check())).await?;
         Ok(detector)
     }
 

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_storage::meta::MetaStore;
-use firstlight_storage::retry::retry_transient;
+
+use crate::cluster::starting::retry_step;
 
 const NODES_SECRET_KEY: &str = "secrets/nodes";
 
@@ -14,11 +15,11 @@ const NODES_SECRET_KEY: &str = "secrets/nodes";
 /// as anywhere.
 pub(crate) async fn nodes_secret(meta: &MetaStore) -> Result<Bytes, Failure> {
     loop {
-        if let Some(entry) = retry_transient(|| meta.get(NODES_SECRET_KEY)).await? {
+        if let Some(entry) = retry_step(meta, || meta.get(NODES_SECRET_KEY)).await? {
             return Ok(entry.value);
         }
         let secret = Bytes::from_owner(rand::random::<[u8; blake3::KEY_LEN]>());
         // Of nodes that start together, the first write wins, and each reads that one on its next turn.
-        let _whoever_was_first = retry_transient(|| meta.put_if(NODES_SECRET_KEY, None, secret.clone())).await?;
+        let _whoever_was_first = retry_step(meta, || meta.put_if(NODES_SECRET_KEY, None, secret.clone())).await?;
     }
 }

@@ -15,10 +15,10 @@ use firstlight_model::Failure;
 use firstlight_model::stored::{FORMAT, OLDEST_FORMAT};
 use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::meta::{MetaStore, Put, Version};
-use firstlight_storage::retry::retry_transient;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::membership;
+use crate::cluster::starting::retry_step;
 
 /// A digest of the sources, the libraries' versions, the compiler and the kind of machine.
 pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
@@ -72,17 +72,17 @@ impl ClusterFormat {
 
 /// Closes the cluster to releases of earlier formats, for good. Call it before this node writes any record.
 pub(crate) async fn adopt_format(meta: &MetaStore) -> Result<(), Failure> {
-    retry_transient(|| ClusterFormat::raise(meta, FORMAT, OLDEST_FORMAT)).await
+    retry_step(meta, || ClusterFormat::raise(meta, FORMAT, OLDEST_FORMAT)).await
 }
 
 /// Fails if this build cannot read the cluster's records, or a member writes another format. Call it before any other use
 /// of the stores. It changes nothing in a cluster that exists.
 pub(crate) async fn check(meta: &MetaStore, lease_time: Duration) -> anyhow::Result<()> {
-    retry_transient(|| ClusterFormat::raise(meta, OLDEST_FORMAT, OLDEST_FORMAT)).await?;
+    retry_step(meta, || ClusterFormat::raise(meta, OLDEST_FORMAT, OLDEST_FORMAT)).await?;
 
     // A node that was killed a moment ago still holds its lease.
     let deadline = Instant::now() + 2 * lease_time;
-    while let Some((build, name)) = retry_transient(|| membership::member_of_another_format(meta)).await? {
+    while let Some((build, name)) = retry_step(meta, || membership::member_of_another_format(meta)).await? {
         if Instant::now() > deadline {
             bail!(
                 "node {name} runs build {build}, which does not write stored format {FORMAT} as this one does, so the two \

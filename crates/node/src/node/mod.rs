@@ -42,8 +42,10 @@ use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::{self, Member, Membership};
 use crate::cluster::migrations::Migrations;
 use crate::cluster::records::{AnswerQuota, JobRecords, RecordQuota};
-use crate::cluster::rollback::RollbackDetector;
+use crate::cluster::rollback::{RollbackDetector, cluster_folder};
 use crate::cluster::secret;
+use crate::cluster::starting::retry_step;
+use crate::cluster::store_watch::SharedStoreCut;
 use crate::cluster::versions::{self, BUILD};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::loader::ProgramLoader;
@@ -83,7 +85,9 @@ impl Node {
     pub async fn check(mut settings: Settings) -> anyhow::Result<()> {
         let (meta, store_root) = stores::open_stores(&settings)?;
         store_root.check_access().await?;
-        stores::refuse_other_spelling(&settings, &meta, &store_root).await?;
+        if retry_transient(|| cluster_folder(&meta)).await?.is_none() {
+            stores::refuse_other_spelling(&settings, &store_root).await?;
+        }
         security::protect_secrets(&settings)?;
         let addresses = [&mut settings.listen, &mut settings.exchange_listen];
         addresses.into_iter().chain(&mut settings.postgres_listen).for_each(|address| address.set_port(0));
@@ -105,9 +109,12 @@ impl Node {
         // First, check that the stores are reachable, and are ones that this node may use.
         let (meta, store_root) = stores::open_stores(&settings)?;
         store_root.check_access().await?;
+        stores::refuse_unknown_etcd(&settings, &meta, &store_root).await?;
         let timeouts = settings.timeouts();
         versions::check(&meta, timeouts.lease).await?;
-        stores::refuse_other_spelling(&settings, &meta, &store_root).await?;
+        if retry_step(&meta, || cluster_folder(&meta)).await?.is_none() {
+            stores::refuse_other_spelling(&settings, &store_root).await?;
+        }
         let rollback_detector = RollbackDetector::open(&meta, &store_root, &settings.store_name()).await?;
         let store = rollback_detector.store().clone();
 
@@ -138,11 +145,12 @@ impl Node {
 
         let logs = stores::open_logs(&settings)?;
         let streams = Arc::new(Streams::new(meta.clone(), store.clone(), logs, settings.stream_bytes()));
-        retry_transient(|| streams.check_logs_are_not_ahead()).await?;
+        retry_step(&meta, || streams.check_logs_are_not_ahead()).await?;
 
         // A start that has failed so far leaves the cluster open to the release before.
         versions::adopt_format(&meta).await?;
-        retry_transient(|| rollback_detector.fence()).await?;
+        retry_step(&meta, || rollback_detector.fence()).await?;
+        stores::note_etcd(&settings, &store).await;
         let migrations = Migrations { meta: meta.clone(), streams: streams.clone() };
 
         let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
@@ -153,7 +161,7 @@ impl Node {
         Box::pin(catalog.load_indexes()).await;
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
-        let opened = retry_transient(|| before_joining(meta.clone())).await?;
+        let opened = retry_step(&meta, || before_joining(meta.clone())).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
         let (exchange, incoming) = Exchange::start(peers, id, &secret::nodes_secret(&meta).await?, tls.clone());
         let me = Member {
@@ -169,7 +177,7 @@ impl Node {
         };
         let (membership, lease) = Membership::join(&meta, &me, exchange.clone(), timeouts.lease).await?;
 
-        let stream_listings = retry_transient(|| streams.watch()).await?;
+        let stream_listings = retry_step(&meta, || streams.watch()).await?;
         let clock = MonotonicClock::start();
         let record_quota = RecordQuota::new(settings.kept_records.as_u64(), settings.retention);
         let sink_records = SinkRecords(meta.clone());
@@ -199,6 +207,7 @@ impl Node {
             jobs: Arc::default(),
             coordinators: Arc::default(),
             rollback_detector: rollback_detector.clone(),
+            shared_store_cut: SharedStoreCut::default(),
             answer_quota: Arc::new(AnswerQuota::new(settings.kept_answer_bytes(), settings.retention)),
             inline_result_bytes: settings.inline_results.as_u64(),
             shared_scan_bytes: settings.shared_scan_bytes(),

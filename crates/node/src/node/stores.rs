@@ -2,14 +2,17 @@
 //!
 //! Invariant: embedded stores are used only by nodes that meet on loopback, since they serve one machine.
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
+use bytes::Bytes;
 use firstlight_storage::meta::MetaStore;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::Logs;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::security;
 use crate::cluster::rollback::{cluster_folder, is_cluster_folder};
+use crate::cluster::starting;
 use crate::settings::Settings;
 
 /// The metadata store, and the root of the shared store.
@@ -33,18 +36,59 @@ pub(super) fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, Sha
     Ok((meta, store))
 }
 
-/// Fails if this node would found a second cluster in its etcd, only because it spells the shared store otherwise than
-/// the nodes of the first did. A cluster's keys in etcd are named after that spelling.
-pub(super) async fn refuse_other_spelling(
+/// Fails if etcd does not answer, unless a node has started with the same addresses before. They are then no mistake, and
+/// the start is to wait.
+pub(super) async fn refuse_unknown_etcd(
     settings: &Settings,
     meta: &MetaStore,
     root: &SharedStore,
 ) -> anyhow::Result<()> {
-    if settings.etcd.is_empty() || retry_transient(|| cluster_folder(meta)).await?.is_some() {
+    let Some(marker) = etcd_marker(settings) else { return Ok(()) };
+    let Err(failure) = retry_transient(|| starting::probe(meta)).await else { return Ok(()) };
+    ensure!(failure.is_retryable(), failure);
+    for folder in cluster_folders(root).await {
+        if root.below(&folder)?.get(&marker).await.is_ok_and(|found| found.is_some()) {
+            return Ok(());
+        }
+    }
+    bail!(
+        "etcd does not answer at {}. No node is known to have started with this --etcd and --store, so check how they are \
+         spelled. The last failure: {failure}",
+        settings.etcd.join(",")
+    )
+}
+
+/// Records that a node has reached etcd at these addresses. That is kept in the shared store, since a node's own disk may be new.
+pub(super) async fn note_etcd(settings: &Settings, store: &SharedStore) {
+    if let Some(marker) = etcd_marker(settings)
+        && store.get(&marker).await.ok().flatten().is_none()
+        && let Err(failure) = store.put(&marker, Bytes::from_static(b"reached")).await
+    {
+        tracing::warn!(%failure, "cannot record etcd's addresses, so a node that starts while etcd is away may exit");
+    }
+}
+
+/// The key of that record. It names the addresses only by a hash.
+fn etcd_marker(settings: &Settings) -> Option<String> {
+    let mut addresses = settings.etcd.clone();
+    addresses.sort_unstable();
+    (!addresses.is_empty()).then(|| format!("etcd/{:016x}", xxh3_64(addresses.join(",").as_bytes())))
+}
+
+/// Other clusters' folders and keys may be closed to this node, which is then none of theirs.
+async fn cluster_folders(root: &SharedStore) -> Vec<String> {
+    let mut folders = root.list_prefixes("").await.unwrap_or_default();
+    folders.retain(|folder| is_cluster_folder(folder));
+    folders
+}
+
+/// Fails if this node, whose etcd has no cluster under its name for the shared store, would found a second one only because
+/// it spells that store otherwise than the nodes of the first did.
+pub(super) async fn refuse_other_spelling(settings: &Settings, root: &SharedStore) -> anyhow::Result<()> {
+    if settings.etcd.is_empty() {
         return Ok(());
     }
-    // Other clusters' folders and keys may be closed to this node, which is then none of theirs.
-    for folder in root.list_prefixes("").await.unwrap_or_default().iter().filter(|it| is_cluster_folder(it)) {
+    for folder in &cluster_folders(root).await {
         let identity = root.below(folder)?.identity().await.unwrap_or(None);
         let Some(name) = identity.filter(|name| *name != settings.store_name()) else { continue };
         let theirs = security::open_etcd(&Settings { store: Some(name.clone()), ..settings.clone() })?;

@@ -25,7 +25,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::AlarmRecorder;
 use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
-use crate::cluster::store_watch::StoreWatch;
+use crate::cluster::store_watch::{SharedStoreCut, StoreWatch};
 use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover, WaitlistDriver};
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
@@ -67,6 +67,7 @@ pub(super) struct Wiring {
     pub(super) outputs: Outputs,
     pub(super) coordinators: Arc<CoordinatorRegistry>,
     pub(super) rollback_detector: RollbackDetector,
+    pub(super) shared_store_cut: SharedStoreCut,
     pub(super) answer_quota: Arc<AnswerQuota>,
     pub(super) inline_result_bytes: u64,
     pub(super) shared_scan_bytes: u64,
@@ -86,11 +87,14 @@ impl Wiring {
         let alarms = AlarmRecorder { records: records.clone(), budget, node_name: membership.name().to_owned() };
         lifecycle.spawn_vital("the recorder of alarms", alarms.run(lifecycle.clone()));
         lifecycle.spawn_vital("the failure detector", self.health.clone().run(self.pool.clone(), self.metrics.clone()));
-        let probe_timeout = self.health.current().timeouts().store_probe;
-        lifecycle.spawn_vital(
-            "the watch on the stores",
-            StoreWatch { membership: membership.clone(), exchange: self.exchange.clone(), probe_timeout }.run(),
-        );
+        let store_watch = StoreWatch {
+            membership: membership.clone(),
+            exchange: self.exchange.clone(),
+            probe_timeout: self.health.current().timeouts().store_probe,
+            shared_store: records.store().address().cloned(),
+            shared_store_cut: self.shared_store_cut.clone(),
+        };
+        lifecycle.spawn_vital("the watch on the stores", store_watch.run());
 
         let collector = GarbageCollector {
             sinks: self.sink_records.clone(),
@@ -357,6 +361,7 @@ impl Wiring {
             health: self.health.clone(),
             exchange: self.exchange.clone(),
             lifecycle: self.lifecycle.clone(),
+            shared_store_cut: self.shared_store_cut.clone(),
         };
         let turn = usize::from(rand::random::<u16>()).into();
         JobsApi {

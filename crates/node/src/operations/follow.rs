@@ -31,6 +31,7 @@ use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::store_watch::SharedStoreCut;
 use crate::cluster::versions::is_outlived_build;
 use crate::cluster::wire::{PeerRequest, decode, encode};
 use crate::coordinator::{Subscription, other_build_event, recovery_event, started_event};
@@ -67,6 +68,7 @@ pub(crate) struct Followers {
     pub(crate) health: Arc<HealthMonitor>,
     pub(crate) exchange: Exchange,
     pub(crate) lifecycle: Lifecycle,
+    pub(crate) shared_store_cut: SharedStoreCut,
 }
 
 impl Followers {
@@ -221,7 +223,8 @@ impl Follower {
                     return last_event.ok_or_else(|| Failure::Permanent(why.clone()));
                 }
                 Some(_) => {
-                    return retry_transient(|| result::load(&self.node.records, &self.job, job_state.epoch)).await;
+                    let load = retry_transient(|| result::load(&self.node.records, &self.job, job_state.epoch));
+                    return self.node.shared_store_cut.guard(Box::pin(load)).await;
                 }
                 None => {}
             }
@@ -283,7 +286,8 @@ impl Follower {
 
     async fn send_started(&self, coordinator: NodeId) -> Result<(), Failure> {
         let name = self.node.membership.members().name_of(coordinator);
-        self.send(started_event(&self.node.loader, &self.job, name).await?).await;
+        let started = Box::pin(started_event(&self.node.loader, &self.job, name));
+        self.send(self.node.shared_store_cut.guard(started).await?).await;
         Ok(())
     }
 
@@ -340,7 +344,7 @@ impl Follower {
         let records = self.node.records.clone();
         let job = self.job.clone();
         let mut windows = pin!(windows_after(records.store(), &job, published, self.windows_sent));
-        while let Some(event) = windows.try_next().await? {
+        while let Some(event) = self.node.shared_store_cut.guard(windows.try_next()).await? {
             self.send(event).await;
             self.windows_sent += 1;
         }

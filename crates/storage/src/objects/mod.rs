@@ -102,7 +102,7 @@ impl Address {
     }
 
     /// Whether the store has lately answered none of this process's requests.
-    pub(crate) fn is_away(&self) -> bool {
+    pub fn is_away(&self) -> bool {
         self.client.gate.is_away()
     }
 

@@ -9,7 +9,6 @@ use firstlight_model::stored::{RecordReader, decode, encode};
 use firstlight_model::{Failure, JobId, NodeId, Plan, Work};
 use firstlight_protocol::{JobSpec, JobState};
 use firstlight_storage::meta::{Entry, Listing, MetaStore, Put, Snapshot, Version};
-use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -25,6 +24,7 @@ use super::halts::CRASHES_PREFIX;
 use super::hints::{Hint, RunningCount, referrals_prefix};
 use super::record_quota::RecordQuota;
 use crate::cluster::blobs;
+use crate::cluster::starting::retry_step;
 use crate::cluster::versions::BUILD;
 
 pub(super) const READS_AT_ONCE: usize = 16;
@@ -133,9 +133,9 @@ impl JobRecords {
         me: NodeId,
         quota: RecordQuota,
     ) -> Result<JobRecords, Failure> {
-        let crashes = retry_transient(|| meta.watch(CRASHES_PREFIX)).await?;
+        let crashes = retry_step(&meta, || meta.watch(CRASHES_PREFIX)).await?;
         let prefix = referrals_prefix(me);
-        let referrals = retry_transient(|| meta.watch(&prefix)).await?;
+        let referrals = retry_step(&meta, || meta.watch(&prefix)).await?;
         Ok(JobRecords {
             meta,
             store,
