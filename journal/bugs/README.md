@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
 | Wrong answers | 200 | 0 |
-| Crashes and hangs | 53 | 0 |
+| Crashes and hangs | 54 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 123 | 22 |
-| **All** | 435 | 23 |
+| Other broken promises | 126 | 22 |
+| **All** | 439 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -319,6 +319,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
 | [Two nodes that accept one loss can make the cluster take its metadata store for restored](store-accepted-twice-condemns-metadata.md) | fixed | new |
 | [On a saturated disk, a node on the embedded stores piles up blocked threads](store-saturated-disk-takes-every-thread.md) | fixed | new |
+| [A node that is starting exits if etcd is away for 20 s](store-starting-node-gives-up-on-etcd.md) | fixed | new |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
 | [An old copy of the `--store` folder that is mounted for a moment stops a stream for good](streams-old-copy-halts-a-stream.md) | fixed | new |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |
@@ -428,6 +429,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |
 | [A `UNION ALL` of large aggregates failed with "No field named", if a column had a subquery and the union was sorted or filtered](jobs-united-aggregates-lose-their-names.md) | fixed | found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md) |
 | [A job with a combiner gives another result once its table's sample is built](programs-combiner-depends-on-sample.md) | fixed | tables 28 |
+| [Each run of a user's command forks the whole node, so a continuous program falls behind on two cores](programs-each-command-forks-the-node.md) | fixed | new |
 | [An `--output` is refused for good while `stat` fails for the allowed folder itself](programs-failed-mount-refuses-an-output.md) | fixed | new |
 | [While a `stat` fails, a job may write its output inside another job's finished one](programs-failed-stat-admits-a-nested-output.md) | fixed | new |
 | [A job whose output is in place is listed as failed, if its coordinator dies and a `stat` then fails](programs-failed-stat-fails-a-finished-job.md) | fixed | new |
@@ -437,6 +439,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
 | [A running query of a sampled stream fails once its stopped cluster is moved](sample-of-moved-stream-fails-running-query.md) | fixed | new |
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
+| [Cross joins that fill the heap take a node of 512 MiB to 2 GiB past 1.25 times its `--memory`](security-full-heap-leaves-no-room-for-code.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
 | [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
 | [`lpad` and `rpad` panic for a constant negative length, if the filling is a column or NULL](sql-constant-negative-padding.md) | fixed | new |
@@ -489,6 +492,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |
 | [A continuous program with one-second windows falls ever further behind on a node that new queries keep busy](windows-costly-program-falls-behind.md) | fixed | new |
+| [A node that cannot reach the shared store takes readers of windows, and sends them none](windows-cut-off-node-keeps-readers.md) | fixed | new |
 | [A continuous query with a HAVING that is never true is refused, with a message about unions](windows-false-condition-is-refused.md) | fixed | new |
 | [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
 | [One group that outgrows a merge ends a continuous job](windows-large-group-ends-a-query.md) | **open** | new |

@@ -2,9 +2,6 @@
 
 These were found by reading, or seen once. None has a test yet.
 
-- A node that is cut off from the shared store still takes readers of a continuous query, and may send them no window. Two plain HTTP readers that kept choosing it had none for 26.7 s, while the job went on publishing ([the twenty-first audit](../audit/runs.md), on free cores). Refusing them at once should mend it, and has not been tried.
-- A node reached 1.31 times its `--memory` during a distinct count over a cross join and a partition, in one of 11 such statements in that run of the same audit. [The earlier fix](security-cross-join-passes-the-budget.md) may be incomplete.
-- A node that is starting when etcd goes away exits after 20 s, where a running one waits. The same audit counted that as an unbidden death. The guide now states it, but the check is unchanged, and will fail again whenever those faults meet.
 - Windows of our own topics wait longer than Kafka's election when one broker is cut off from the other two (windows 9), though not for as long as the cut lasts. In 12 cuts on busy cores, Kafka had new leaders after 3 to 7 s, and the watermark moved after 6 to 28 s (median 14), always before the cut ended. The likely cause is that each new client asks a broker at random, so one in three gets the deposed leader and loses 5 s more. No test can show that every time. Starting new clients from the brokers that all the others list should mend it, and has not been tried.
 - A batch that has arrived whole, and then waits longer than `--idle` for a parser on an overloaded node, sends its stream [no notice](streams-slow-upload-taken-for-silence.md), so that wait may count as silence (by reading).
 - A renewal of a lease in the embedded store is a write to a file, so a disk that stalls may still cost a live node its lease.
@@ -21,7 +18,6 @@ These were found by reading, or seen once. None has a test yet.
 - The waits of over 10 s that [the README](../../docs/limits.md#late-answers) still lists, most of them for slow nodes and large state, have not been reproduced since the scheduler and the timer changed.
 - Around a fault on a starved machine (load 128 to 193 on 32 cores), 6 of 2,916 refreshes took 10.4 to 13.3 s: four of unions, one of a join in stages and one of a program. [The audit](../audit/runs.md) recorded them, but no test shows them every time.
 - A union in stages once had no refresh for 12.5 s, and none of its work was moved, for as long as one link was down between two nodes that were not its coordinator. A failing pull counts only after 4 s times the stretch, which may explain it ([the fourth audit](../audit/runs.md)).
-- A continuous program with windows of 1 s fell ever further behind, by up to 100 s, and so failed `python -m faults.chaos --stream --store embedded --faults 25` at its 12th fault. Its five nodes, built with little optimisation, shared two cores with a dozen other tests. It went on publishing, at about half the rate that it needed, and had caught up once before; the SQL queries kept up. Four more of that fault, `kill_window_publisher`, broke no promise. It [falls behind on two free cores too](../audit/runs.md#make-chaos), with a full build.
 - At a load of 330 on 32 cores, three of the fault tests failed, each because a job that was blocking or had large state gave nothing for 120 s. The one that was traced went on to finish. A job's last merge then has only its part of its user's share, which may explain it.
 - At a load of 86 on 32 cores, a union in stages had no refresh for 13.3 s. Nine seconds had passed, for no known reason, before a node was killed ([the seventh audit](../audit/runs.md)).
 - With five nodes on four cores, a union took 6.2 s to redo the work of two that were cut off, so its refresh took 12.7 s ([the eighth audit](../audit/runs.md)).
@@ -31,7 +27,6 @@ These were found by reading, or seen once. None has a test yet.
 - On starved cores, with no fault left, batches to a stream in Kafka often took seconds each, for three minutes. The cause was not traced ([the tenth audit](../audit/runs.md)).
 - `make chaos` was begun on the build of 5cdc591, at a load of 130 to 210 on 32 cores, and [failed](../audit/runs.md#make-chaos): a job with large state had no refresh for 120 s. It finished later.
 - On the build of e303c87b, [12 starved clusters of `make chaos` failed](../audit/runs.md#make-chaos): nine in that way, and three because the continuous program fell behind.
-- On the build of 0c887f08, [all four clusters with an embedded stream failed in those ways on free cores](../audit/runs.md#make-chaos), two for each, which their own load fills. The cause has not been traced. The same run found two errors of the test, which are not mended: with `--cached` it expects full disks to fail a job that does not spill, and it stops demanding progress of a job once 60 later ones have been sent.
 - In a run with a faked clock, three batch jobs waited 93 to 145 s for the node whose clock was wrong, and none failed. The faking may itself have stuck that node's Kafka client, but why its work was not moved was not traced.
 - `ORDER BY … LIMIT 200000 OFFSET 500000` ran out of memory alone at 256 MiB, in one of six tries. It has not been tried again.
 - A damaged file of a table of windows is never rebuilt (by reading).
