@@ -54,6 +54,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 381 [Two full runs of the tests](381-two-full-runs-of-the-tests.md)
 - 460 [What the tests waited for, and where they raced](460-what-the-tests-waited-for.md)
 - 470 [One build on a quiet machine](470-one-build-on-a-quiet-machine.md)
+- 530 [Five nodes on two cores](530-five-nodes-on-two-cores.md)
 - 340 [Shared scans, with no common order](340-shared-scans.md)
 - 341 [Sixteen-bit codes, and what a job and a chunk cost](341-codes-and-tiles.md)
 - 420 [A large row group in an object store](420-large-row-groups-in-a-store.md)

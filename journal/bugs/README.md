@@ -6,8 +6,8 @@
 | Wrong answers | 200 | 0 |
 | Crashes and hangs | 54 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 126 | 22 |
-| **All** | 439 | 23 |
+| Other broken promises | 127 | 21 |
+| **All** | 440 | 22 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -501,7 +501,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A window with records is left out if a HAVING on its group key removes them all](windows-left-out-for-having.md) | fixed | windows 8 |
 | [A window with records is left out if a QUALIFY on its partition key removes them all](windows-left-out-for-qualify.md) | fixed | new |
 | [Another user's large job, or one large window, ends a continuous query for good](windows-memory-ends-query.md) | fixed | security 7, windows 4 |
-| [A running query of a table of windows fails if its cluster is stopped and moved](windows-move-fails-running-query.md) | **open** | new |
+| [A running query of a table of windows fails if its cluster is stopped and moved](windows-move-fails-running-query.md) | fixed | new |
 | [A query's name can give no table, or another one](windows-name-gives-another-table.md) | fixed | new |
 | [A named query that is submitted again on a stream that was made again is given the old stream's job](windows-name-gives-dropped-streams-job.md) | fixed | new |
 | [A query's name gives 404 while it is being used again](windows-name-unknown-while-reused.md) | fixed | windows 7 |

@@ -1,6 +1,6 @@
 # A running query of a table of windows fails if its cluster is stopped and moved
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -12,4 +12,6 @@ started there. The job failed for a missing file at the old place, and advised `
 **Cause.** The index that the job pins has the files' full paths. Those of [a stream's table](streams-unreadable-after-move.md) are
 looked for where the store is now, and those that `table_of` indexes are not.
 
-**Tried.** Nothing yet.
+**Fix.** When an index of files that Firstlight wrote is loaded, the cluster's folder in its path is replaced by the present one. Nothing that is stored changes.
+
+**Cost.** None. A move into an object store is not covered.

@@ -7,7 +7,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.machines import SMALL
 from support.pause_points import held_in_scan
@@ -37,15 +36,7 @@ def test_a_running_query_of_a_sampled_stream_outlives_a_move(tmp_path):
         assert answer(cluster.api, "SELECT sum(id) AS ids FROM scans") == [{"ids": sum(range(ROWS))}]
 
 
-@pytest.mark.parametrize(
-    "place",
-    [
-        "cluster",
-        pytest.param(
-            "moved", marks=known_bug("windows-move-fails-running-query", raises=AssertionError, match="No such file")
-        ),
-    ],
-)
+@pytest.mark.parametrize("place", ["cluster", "moved"])
 def test_a_running_query_of_a_table_of_windows_outlives_a_move(tmp_path, place):
     pq.write_table(pa.table({"id": range(ROWS)}), tmp_path / "numbers.parquet")
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:

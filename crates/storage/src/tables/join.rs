@@ -45,6 +45,19 @@ impl Table {
         Ok(table)
     }
 
+    /// For a table that was just decoded: if Firstlight wrote its files below the cluster's folder, looks for them where that
+    /// folder is now. Its name holds the cluster's id, so it is the same wherever the store is moved.
+    pub fn following_move_to(mut self, cluster_folder: &Path) -> Table {
+        if let Some(Index { layout: Layout { folder, .. }, .. }) = Arc::get_mut(&mut self.index)
+            && folder.is_managed
+            && let Some(old) = folder.path.ancestors().find(|it| it.file_name() == cluster_folder.file_name())
+            && let Ok(below) = folder.path.strip_prefix(old)
+        {
+            folder.path = cluster_folder.join(below);
+        }
+        self
+    }
+
     /// Numbers the blocks of a table that was just joined. Each file belongs to a `series`, which grows only at its end,
     /// and in which its blocks are counted.
     pub(crate) fn numbered_in_series(mut self, series: impl Fn(&str) -> i64) -> Table {

@@ -106,7 +106,8 @@ impl Catalog {
         }
         let root = run_blocking(move || IndexRoot::from_bytes(&bytes)).await?;
         let parts = Box::pin(self.index_parts.load(name, root.missing_parts())).await?;
-        Ok(self.attach_caches(run_blocking(move || Table::from_parts(root, parts)).await?))
+        let table = run_blocking(move || Table::from_parts(root, parts)).await?;
+        Ok(self.attach_caches(self.store.folder().into_iter().fold(table, Table::following_move_to)))
     }
 
     /// A version that this node keeps or has cached, or else what `load` gives.
