@@ -165,7 +165,9 @@ impl World {
         let level = self.spec.scan.levels().iter().find(|level| level.maps.contains(&chunk.map));
         let Some(level) = level.filter(|_| !self.scenario.fetch_time.is_zero()) else { return Duration::ZERO };
         let members = Vec::from_iter((0..self.scenario.nodes).map(|seat| NodeId { seat, ..id }));
-        let (held, backed) = lanes_cached_by(id, level.maps.len() as u32, &members);
+        let below = self.spec.scan.levels().iter().take_while(|&it| it != level).last();
+        let (held, backed) =
+            lanes_cached_by(id, level.maps.len() as u32, below.map(|it| it.maps.len() as u32), &members);
         let is_cached = [held, backed].concat().contains(&(chunk.map - level.maps.start));
         if is_cached { Duration::ZERO } else { self.scenario.fetch_time }
     }

@@ -5,7 +5,8 @@
 //! So the *shuffle thread* runs tasks. It never maps a chunk.
 //!
 //! Some steps, such as one large sort, take seconds and cannot be preempted. So the *relief thread* runs cheap openings
-//! and overdue answers beside them, and the kernel shares out the core.
+//! and overdue answers beside them, and the kernel shares out the core. An opening is a chain of short steps, so during a
+//! burst of them the relief thread does not wait for a work item to prove long.
 
 use std::time::Duration;
 
@@ -39,7 +40,7 @@ impl Pool {
         let mut state = self.0.state.lock();
         while !state.stopped && !is_preempted() {
             state.wants_extra_threads = state.idle_threads == 0 && state.last_dispatch.elapsed() > DISPATCH_GAP;
-            let item = match state.wants_extra_threads {
+            let item = match state.wants_extra_threads || is_relief && state.holds_up_a_burst() {
                 true if is_relief => state.queue.next_for_relief(),
                 true => state.queue.next_task(),
                 false => None,

@@ -66,6 +66,12 @@ pub(super) struct PoolState {
     pub(super) stopped: bool,
 }
 
+impl PoolState {
+    pub(super) fn holds_up_a_burst(&self) -> bool {
+        self.idle_threads == 0 && self.queue.holds_up_a_burst()
+    }
+}
+
 impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
         let mut queue = RunQueue::new(threads as u32);
@@ -161,7 +167,7 @@ impl Pool {
             let wants_extra_threads = {
                 let mut state = shared.state.lock();
                 state.queue.push(priority, step);
-                state.wants_extra_threads
+                state.wants_extra_threads || state.holds_up_a_burst()
             };
             if !shared.work_arrived.notify_one() && wants_extra_threads {
                 shared.extra_work_arrived.notify_all();
@@ -232,7 +238,8 @@ impl Pool {
         if demand.has_backlog() {
             self.help_catch_up(&mut state);
         }
-        let wants_relief = state.wants_extra_threads && demand.chunk == Some(Class::Opening);
+        let wants_relief =
+            demand.chunk == Some(Class::Opening) && (state.wants_extra_threads || state.holds_up_a_burst());
         drop(state);
         if demand.chunk.is_some() && self.0.work_arrived.notify_all() == 0 && wants_relief {
             self.0.extra_work_arrived.notify_all();

@@ -158,7 +158,7 @@ impl Admission {
             return Some(Phase::Opening { goal: self.goal });
         }
         let is_fresh = now - *self.opened_at.get_or_insert(now) < LINGER && self.need.is_none();
-        let is_busy = peers.health().own_vitals().jobs > 1;
+        let is_busy = peers.health().is_contended();
         if is_fresh && is_busy && state.horizon.is_some() && peers.outsiders() >= LINGER_FROM_NODES {
             return None;
         }

@@ -18,6 +18,9 @@ const ALWAYS_ONE_IN: u64 = 8;
 /// and as many as the reducers' nodes would map in this time. Only a narrow job's nodes count, since a wide one's shuffle
 /// costs far more than its mapping.
 const ALWAYS_MAPPED_IN: Duration = Duration::from_millis(500);
+/// A wide job's answer waits for the slowest of hundreds of reducers to pass over its whole state. So its cut may always
+/// double, by up to one chunk in this many. See `journal/501-heavy-jobs-on-hundreds-of-nodes.md`.
+const DOUBLES_UP_TO_ONE_IN: u64 = 3;
 
 /// The pace at which a job's cuts are answered.
 #[derive(Default)]
@@ -45,11 +48,17 @@ impl CutSize {
         }
         let mapped: u64 = peers.reports().map(|(_, report)| report.chunks_mapped).sum();
         let took: Duration = peers.reports().map(|(_, report)| report.chunk_time).sum();
-        let nodes =
-            BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node)).len().min(NARROW_NODES_MAX) as u64;
-        let cheap = ((mapped * nodes) as f64 * ALWAYS_MAPPED_IN.div_duration_f64(took)) as u64;
-        let allowed = self.at_last_pace.max(cheap).max(u64::from(spec.scan.len()).div_ceil(ALWAYS_ONE_IN));
+        let nodes = BTreeSet::from_iter(state.reduce_tasks.iter().map(|task| task.node)).len();
+        let counted_nodes = nodes.min(NARROW_NODES_MAX) as u64;
+        let cheap = ((mapped * counted_nodes) as f64 * ALWAYS_MAPPED_IN.div_duration_f64(took)) as u64;
+        let allowed = self.at_last_pace.max(cheap).max(self.least(spec.scan.len().into(), nodes));
         allowed.saturating_sub(state.commit.cut.chunk_count().saturating_sub(self.answered_chunks))
+    }
+
+    /// What any cut may add of a scan of so many `chunks`, whose reducers are on so many `nodes`.
+    fn least(&self, chunks: u64, nodes: usize) -> u64 {
+        let doubling = if nodes > NARROW_NODES_MAX { self.answered_chunks } else { 0 };
+        doubling.min(chunks / DOUBLES_UP_TO_ONE_IN).max(chunks.div_ceil(ALWAYS_ONE_IN))
     }
 }
 
@@ -57,6 +66,12 @@ impl CutSize {
 mod tests {
     use super::*;
     use crate::coordinator::fixtures::at;
+
+    #[test]
+    fn a_wide_jobs_cut_may_double_up_to_a_third_of_the_scan() {
+        let least = |answered_chunks, nodes| CutSize { answered_chunks, at_last_pace: 0 }.least(2400, nodes);
+        assert_eq!([least(10, 200), least(600, 200), least(1200, 200), least(1200, 16)], [300, 600, 800, 300]);
+    }
 
     #[test]
     fn only_a_slow_answer_shrinks_the_next_cut() {

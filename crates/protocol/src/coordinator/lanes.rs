@@ -2,6 +2,9 @@
 //!
 //! Who caches a lane depends on the [roster](crate::Roster) alone. Its *holders* are asked first. On a large cluster, a lane with few holders
 //! also has *standbys*, so that no lane depends on one slow node.
+//!
+//! Among hundreds of nodes, one more in a round costs more in messages and compiling than it saves in mapping. So there, a
+//! level's lanes form *bundles*, and the same nodes cache all of a bundle. See `journal/500-what-saturated-nodes-cost.md`.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -16,6 +19,11 @@ const COPIES_MIN: usize = 3;
 
 /// A level with more blocks than this for each member may not fit in the caches several times over.
 const SMALL_LEVEL_BLOCKS: usize = 32;
+
+/// A level keeps at least this many bundles,
+const BUNDLES_MIN: u32 = 64;
+/// and beyond that a bundle has this many lanes, or more if a node would otherwise cache several bundles.
+const BUNDLE_LANES: u32 = 4;
 
 /// How unwilling a job is to give a node a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,28 +58,32 @@ impl<'a> LanePlacer<'a> {
     /// The node for each of these `lanes` of `level`. A lane that no trusted node caches goes where it would without them.
     pub(super) fn place(
         &mut self,
+        scan: &Scan,
         level: &ScanLevel,
         lanes: impl IntoIterator<Item = Span>,
         reluctance: impl Fn(NodeId, MapId) -> Reluctance,
     ) -> Vec<(NodeId, Span)> {
         let LanePlacer { coordinator, members, trusted, ref mut loads } = *self;
-        let width = level.maps.len() as u32;
+        let width = bundles(level.maps.len() as u32, lanes_below(scan, level), members);
         let (copies, substitutes) =
             (LazyCell::new(|| Copies::of(width, members)), LazyCell::new(|| lane_holders(width, trusted)));
         // A standby that may have to fetch the lane is no better than a busy holder.
         let of_a_standby = if is_small_level(level.ranks.len(), members) { Reluctance::None } else { Reluctance::Busy };
+        let mut chosen = BTreeMap::new();
         let place = |span: Span| {
-            let lane = (span.map - level.maps.start) as usize;
-            let Copies { holders, standbys } = &copies[lane];
+            let bundle = ((span.map - level.maps.start) % width) as usize;
+            let Copies { holders, standbys } = &copies[bundle];
             let cost = |node: &&NodeId| {
                 let (is_standby, load) = (standbys.contains(node), loads.get(node).copied().unwrap_or(u32::MAX));
                 let reluctance =
                     reluctance(**node, span.map).max(if is_standby { of_a_standby } else { Reluctance::None });
-                (reluctance, is_standby, load, node.seat.wrapping_sub(coordinator.seat))
+                let splits_bundle = chosen.get(&bundle) != Some(*node);
+                (reluctance, splits_bundle, is_standby, load, node.seat.wrapping_sub(coordinator.seat))
             };
             let usable = holders.iter().chain(standbys).filter(|node| trusted.binary_search(node).is_ok());
-            let best = usable.min_by_key(cost).or_else(|| substitutes[lane].iter().min_by_key(cost));
+            let best = usable.min_by_key(cost).or_else(|| substitutes[bundle].iter().min_by_key(cost));
             let node = *best.expect("every lane is held");
+            chosen.insert(bundle, node);
             if is_large_cluster(members.len()) {
                 *loads.entry(node).or_default() += 1;
             }
@@ -88,7 +100,7 @@ impl<'a> LanePlacer<'a> {
         reluctance: impl Fn(NodeId, MapId) -> Reluctance,
     ) -> Vec<(NodeId, Span)> {
         let place = |level: &ScanLevel| {
-            self.place(level, spans.iter().copied().filter(|span| level.maps.contains(&span.map)), &reluctance)
+            self.place(scan, level, spans.iter().copied().filter(|span| level.maps.contains(&span.map)), &reluctance)
         };
         scan.levels().iter().rev().flat_map(place).collect()
     }
@@ -100,14 +112,27 @@ pub fn is_small_level(blocks: usize, members: &[NodeId]) -> bool {
 }
 
 /// Which of the `lanes` of a sample's level `node` holds, and which it stands by for. `members` must be sorted.
-pub fn lanes_cached_by(node: NodeId, lanes: u32, members: &[NodeId]) -> (Vec<u32>, Vec<u32>) {
-    let copies = Copies::of(lanes, members);
-    let held = (0..lanes).filter(|&lane| copies[lane as usize].holders.contains(&node));
-    let backed = (0..lanes).filter(|&lane| copies[lane as usize].standbys.contains(&node));
+pub fn lanes_cached_by(node: NodeId, lanes: u32, lanes_below: Option<u32>, members: &[NodeId]) -> (Vec<u32>, Vec<u32>) {
+    let copies = Copies::of(bundles(lanes, lanes_below, members), members);
+    let held = (0..lanes).filter(|&lane| copies[lane as usize % copies.len()].holders.contains(&node));
+    let backed = (0..lanes).filter(|&lane| copies[lane as usize % copies.len()].standbys.contains(&node));
     (held.collect(), backed.collect())
 }
 
-/// The nodes that cache one lane.
+fn lanes_below(scan: &Scan, level: &ScanLevel) -> Option<u32> {
+    scan.levels().iter().find(|below| below.maps.end == level.maps.start).map(|below| below.maps.len() as u32)
+}
+
+/// How many bundles so many `lanes` form. A level with no more lanes than the one below has reached the limit, so one lane
+/// may be work enough for a node.
+fn bundles(lanes: u32, lanes_below: Option<u32>, members: &[NodeId]) -> u32 {
+    if lanes_below.is_none_or(|below| below >= lanes) || members.len() < 2 * BUNDLES_MIN as usize {
+        return lanes;
+    }
+    (lanes / BUNDLE_LANES).min(1 << (members.len() / COPIES_MIN).ilog2()).max(BUNDLES_MIN).min(lanes)
+}
+
+/// The nodes that cache one bundle.
 struct Copies {
     holders: Vec<NodeId>,
     standbys: Vec<NodeId>,
@@ -162,10 +187,12 @@ mod tests {
 
     /// The node for each lane of a level of so many `lanes`.
     fn place(placer: &mut LanePlacer<'_>, lanes: u32, busy: &[NodeId]) -> Vec<NodeId> {
-        let scan = Scan::new(1, 1, 0..1).starting_with_sample(&[SampleLevel::whole(1..1 + lanes, 1 << 40)]);
+        let levels = [SampleLevel::whole(1..2, 1), SampleLevel::whole(2..2 + lanes, 1 << 40)];
+        let scan = Scan::new(1, 1, 0..1).starting_with_sample(&levels);
         let (level, reluctance) =
-            (&scan.levels()[0], |node, _| if busy.contains(&node) { Reluctance::Busy } else { Reluctance::None });
-        let placed = placer.place(level, level.maps.clone().map(|map| Span { map, start: 0, end: 1 }), reluctance);
+            (&scan.levels()[1], |node, _| if busy.contains(&node) { Reluctance::Busy } else { Reluctance::None });
+        let placed =
+            placer.place(&scan, level, level.maps.clone().map(|map| Span { map, start: 0, end: 1 }), reluctance);
         placed.into_iter().map(|(node, _)| node).collect()
     }
 
@@ -177,7 +204,7 @@ mod tests {
                 let placed = place(&mut LanePlacer::new(coordinator, &nodes, &nodes), lanes, &[]);
                 assert!(placed.contains(&coordinator));
                 for (lane, &node) in (0..).zip(&placed) {
-                    let (held, _) = lanes_cached_by(node, lanes, &nodes);
+                    let (held, _) = lanes_cached_by(node, lanes, Some(1), &nodes);
                     assert!(held.contains(&lane) && held.len() as u32 <= lanes.div_ceil(count as u32));
                 }
             }
@@ -186,14 +213,14 @@ mod tests {
 
     #[test]
     fn on_a_large_cluster_a_second_and_a_third_run_of_any_lane_find_it_cached() {
-        let members = nodes(100);
-        for lanes in [4, 64, 256] {
-            for lane in (0..lanes).step_by(5) {
+        for (count, lanes, step) in [(100, 4, 5), (100, 64, 5), (100, 256, 5), (400, 1024, 101)] {
+            let members = nodes(count);
+            for lane in (0..lanes).step_by(step) {
                 let mut tried = Vec::new();
                 for _ in 0..3 {
                     let node =
                         place(&mut LanePlacer::new(members[0], &members, &members), lanes, &tried)[lane as usize];
-                    let (held, backed) = lanes_cached_by(node, lanes, &members);
+                    let (held, backed) = lanes_cached_by(node, lanes, Some(1), &members);
                     assert!(!tried.contains(&node) && [held, backed].concat().contains(&lane), "{lane} of {lanes}");
                     tried.push(node);
                 }
@@ -207,6 +234,15 @@ mod tests {
         let mut placer = LanePlacer::new(members[7], &members, &members);
         [64, 32, 16, 8, 4].into_iter().for_each(|lanes| drop(place(&mut placer, lanes, &[])));
         assert_eq!((placer.loads.len(), placer.loads.values().max()), (64, Some(&2)));
+    }
+
+    #[test]
+    fn bundles_put_a_wide_level_on_fewer_nodes_unless_its_lanes_may_be_long() {
+        let members = nodes(400);
+        let width =
+            |lanes| BTreeSet::from_iter(place(&mut LanePlacer::new(members[7], &members, &members), lanes, &[])).len();
+        assert_eq!([32, 128, 256, 512, 1024].map(width), [32, 64, 64, 128, 128]);
+        assert_eq!([bundles(1024, Some(1024), &members), bundles(1024, Some(512), &nodes(100))], [1024; 2]);
     }
 
     #[test]

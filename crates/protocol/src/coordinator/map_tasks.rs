@@ -120,7 +120,7 @@ pub(super) fn assign_unassigned(
         let rest_of = |map| Span { map, start: state.commit.cut.prefix(map), end: end.prefix(map) };
         let unassigned = level.maps.clone().map(rest_of).collect::<Label>().minus(&assigned);
         let ahead = horizon.is_some_and(|horizon| level.ranks.end > horizon).then_some(level.ranks.end);
-        for (node, span) in placer.place(level, unassigned.spans().iter().copied(), reluctance) {
+        for (node, span) in placer.place(&spec.scan, level, unassigned.spans().iter().copied(), reluctance) {
             if ahead.is_none() || in_job.contains(&node) {
                 in_job.insert(node);
                 sample_tasks.entry((ahead, node)).or_default().push(span);

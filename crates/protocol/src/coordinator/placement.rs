@@ -30,7 +30,8 @@ pub(super) fn has_few_reducers(spec: &JobSpec, nodes: usize) -> bool {
 /// answer crosses no network and waits for no other node.
 ///
 /// Each round of an opening waits twice for its slowest reducer. So if it has several, or expects hundreds of mappers, it takes
-/// only lightly loaded nodes if it can, and leaves the coordinator to its mappers' reports.
+/// reserved or lightly loaded nodes if it can, and leaves the coordinator to its mappers' reports. Where nodes are reserved,
+/// a job with many reducers takes those last, and spares its coordinator too.
 pub(super) fn first_reduce_tasks(
     spec: &JobSpec,
     coordinator: NodeId,
@@ -43,8 +44,12 @@ pub(super) fn first_reduce_tasks(
     let is_demanding = spec.reducers > 1 || expects_a_wide_round(&spec.scan);
     if is_demanding && spec.opens_with_sample() && has_few_reducers(spec, nodes.len()) {
         nodes.sort_by_cached_key(|&node| (node == coordinator, load(node)));
+    } else if !has_few_reducers(spec, nodes.len()) && nodes.iter().any(|&node| load(node) == Load::Reserved) {
+        nodes.sort_by_cached_key(|&node| {
+            (load(node) == Load::Reserved, node == coordinator, load(node).max(Load::AboveMedian))
+        });
     } else {
-        nodes.sort_by_cached_key(|&node| node != coordinator && load(node) == Load::Busy);
+        nodes.sort_by_cached_key(|&node| node != coordinator && matches!(load(node), Load::Busy(_)));
     }
     (0..spec.reducers).zip(nodes.iter().cycle()).map(|(partition, &node)| ReduceTask::first(partition, node)).collect()
 }
@@ -126,6 +131,20 @@ pub(super) fn assign_to_sequencers(
     labelled(nodes, nodes.iter().map(chunks).collect())
 }
 
+/// The part of a recompute that each of the sorted `nodes` has the blocks for, up to twice an even share.
+pub(super) fn assign_where_cached(label: &Label, scan: &Scan, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
+    let mut by_node = vec![Vec::new(); nodes.len()];
+    let mut room = vec![2 * (label.len() / nodes.len() as u64) as u32; nodes.len()];
+    for &span in label.spans() {
+        if let Some(at) = planned_node(scan, span.map, nodes).filter(|&at| room[at] > 0) {
+            let taken = (span.end - span.start).min(room[at]);
+            room[at] -= taken;
+            by_node[at].push(Span { end: span.start + taken, ..span });
+        }
+    }
+    labelled(nodes, by_node)
+}
+
 /// Splits `label` into equal parts, within maps too. Only for recomputes, whose parcels need not continue the cut.
 pub(super) fn assign_evenly(label: &Label, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
     let mut by_node = vec![Vec::new(); nodes.len()];
@@ -170,11 +189,39 @@ mod tests {
     fn an_opening_with_a_few_reducers_has_them_on_lightly_loaded_nodes() {
         let seats = |reducers, count| {
             let scan = Scan::new(1, 4, 0..100).starting_with_sample(&[SampleLevel::whole(100..104, 1000)]);
-            let load = |node: NodeId| [Load::Light, Load::AboveMedian, Load::Busy][node.seat as usize % 3];
+            let load = |node: NodeId| [Load::Light, Load::AboveMedian, Load::Busy(90)][node.seat as usize % 3];
             let (spec, nodes) = (JobSpec { scan, reducers, ..batch_spec() }, nodes(count));
             Vec::from_iter(first_reduce_tasks(&spec, nodes[3], &nodes, load).iter().map(|task| task.node.seat))
         };
         assert_eq!([seats(3, 64), seats(1, 64), seats(3, 20)], [vec![6, 9, 12], vec![3], vec![3, 4, 6]]);
+    }
+
+    #[test]
+    fn reserved_nodes_get_the_reducers_of_openings_and_not_those_of_large_jobs() {
+        let seats = |reducers| {
+            let scan = Scan::new(1, 4, 0..100).starting_with_sample(&[SampleLevel::whole(100..104, 1000)]);
+            let load = |node: NodeId| match node.seat {
+                seat if seat % 5 == 0 => Load::Reserved,
+                seat @ 80.. => Load::Busy(seat as u8),
+                _ => Load::Light,
+            };
+            let (spec, nodes) = (JobSpec { scan, reducers, ..batch_spec() }, nodes(100));
+            Vec::from_iter(first_reduce_tasks(&spec, nodes[3], &nodes, load).iter().map(|task| task.node.seat))
+        };
+        assert_eq!(seats(3), [5, 10, 15]);
+        let left_out = (0..100).filter(|seat| seat % 5 != 0 && !seats(77).contains(seat));
+        assert_eq!(Vec::from_iter(left_out), [3, 98, 99], "the coordinator, and the busiest");
+    }
+
+    #[test]
+    fn a_large_rerun_stays_with_its_blocks_unless_that_is_far_from_even() {
+        let members = nodes(20);
+        let scan = Scan::new(1, 160, 0..4000).placed_on(&Placement::new(members.iter().map(|node| (node.seat, 1))));
+        let first = assign_first(&scan.end().label(), &scan, &members);
+        assert_eq!(assign_where_cached(&scan.end().label(), &scan, &members[1..]), first[1..]);
+        let (_, of_one_node) = &first[0];
+        let kept = assign_where_cached(of_one_node, &scan, &members);
+        assert_eq!(Vec::from_iter(kept.iter().map(|(_, chunks)| chunks.len())), [of_one_node.len() / 20 * 2]);
     }
 
     #[test]

@@ -2,14 +2,14 @@
 //!
 //! A recompute is a single parcel, so a reducer takes all of it or none. It stays in the job state for as long as some
 //! reducer lacks all of it. A chunk that several reducers lack, as when they died together, is mapped once for all.
-//! A large cluster maps a sample's chunks again where they are cached, since its store is busiest after a fault.
+//! A large cluster maps chunks again where they are cached, since its store is busiest after a fault.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use firstlight_model::{Label, NodeId, Span};
 
 use super::lanes::{LanePlacer, Reluctance};
-use super::placement::{assign_evenly, whole_maps};
+use super::placement::{assign_evenly, assign_where_cached, whole_maps};
 use super::recovery::Recovery;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
@@ -159,10 +159,10 @@ impl Recomputes {
     }
 }
 
-/// Gives each of the sample's lanes among `chunks` to a node that caches it, and the rest evenly to the first `candidates`.
+/// On a large cluster, gives `chunks` to nodes that cache them. The rest go evenly to the first `candidates`.
 fn divide(chunks: &Label, spec: &JobSpec, peers: &Peers, candidates: &[NodeId]) -> Vec<(NodeId, Label)> {
     let roster = peers.roster();
-    if !is_large_cluster(roster.len()) || !spec.is_in_sample(chunks) {
+    if !is_large_cluster(roster.len()) || spec.continuous.is_some() {
         return assign_evenly(chunks, candidates);
     }
     let sorted = Vec::from_iter(BTreeSet::from_iter(candidates.iter().copied()));
@@ -172,7 +172,10 @@ fn divide(chunks: &Label, spec: &JobSpec, peers: &Peers, candidates: &[NodeId]) 
     {
         by_node.entry(node).or_default().push(lane);
     }
-    let of_table = assign_evenly(&chunks.intersection(&whole_maps(spec.scan.own_maps())), candidates);
+    let of_table = chunks.intersection(&whole_maps(spec.scan.own_maps()));
+    let cached = assign_where_cached(&of_table, &spec.scan, &sorted);
+    let rest = of_table.minus(&cached.iter().flat_map(|(_, part)| part.spans()).copied().collect());
+    let of_table = cached.into_iter().chain(assign_evenly(&rest, candidates));
     by_node.into_iter().map(|(node, lanes)| (node, lanes.into())).chain(of_table).collect()
 }
 

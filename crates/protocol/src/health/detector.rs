@@ -189,12 +189,21 @@ impl Detector {
         self.on_heard(self.me, Some(own_vitals));
 
         let vitals = self.probes.iter().filter_map(|(&node, probe)| Some((node, probe.vitals?))).collect();
-        let (median_slowdown, loads) = (self.median_slowdown(), self.loads.above_median());
+        let (median_slowdown, (median_busy_percent, loads)) = (self.median_slowdown(), self.loads.findings());
         let mut roster = self.health.roster.clone();
         if !roster.is_settled(members) {
             Arc::make_mut(&mut roster).on_tick(now, members);
         }
-        let mut health = Health { timeouts, own_vitals, vitals, median_slowdown, loads, roster, ..Health::default() };
+        let mut health = Health {
+            timeouts,
+            own_vitals,
+            vitals,
+            median_slowdown,
+            median_busy_percent,
+            loads,
+            roster,
+            ..Health::default()
+        };
         let on_time = health.vitals.values().filter(|vitals| vitals.stretch == 1).count();
         let most_are_on_time = 2 * on_time > health.vitals.len();
         let is_alone_late = own_vitals.stretch >= LATE_STRETCH && most_are_on_time;

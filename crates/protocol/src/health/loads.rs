@@ -4,6 +4,9 @@
 //! tells how busy it has been in its [`Vitals`](super::Vitals), and asks any member from which it has not heard that lately.
 //! That also keeps a connection open to each member, so an opening does not wait for hundreds of handshakes.
 //!
+//! A reducer of a large job is saturated by what hundreds of nodes send it, and no reading is fresh enough to foretell that.
+//! So a fifth of the members are *reserved*: such reducers go there last, and those of openings first.
+//!
 //! Invariant: at most a quarter of the members are busy, and none is when all have equally much to do.
 
 use std::collections::BTreeMap;
@@ -23,12 +26,18 @@ const RECENT: Duration = Duration::from_secs(30);
 /// A busy node's reading is this many points above the median.
 const MARGIN_PERCENT: u8 = 10;
 
+/// One member in this many is reserved, in a cluster of at least so many.
+const RESERVED_ONE_IN: u32 = 5;
+const RESERVING_MEMBERS_MIN: usize = 64;
+
 /// How much work a member has lately had, beside the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Load {
+    Reserved,
     Light,
     AboveMedian,
-    Busy,
+    /// For this percentage of the time.
+    Busy(u8),
 }
 
 #[derive(Default)]
@@ -65,14 +74,20 @@ impl LoadSurvey {
         due
     }
 
-    pub(super) fn above_median(&self) -> BTreeMap<NodeId, Load> {
+    /// The median percentage, and the members that are not [`Load::Light`].
+    pub(super) fn findings(&self) -> (u8, BTreeMap<NodeId, Load>) {
         let known = || self.readings.iter().filter_map(|(&node, &(_, percent))| Some((node, percent?)));
         let mut percents = Vec::from_iter(known().map(|(_, percent)| percent));
         percents.sort_unstable();
-        let Some(&median) = percents.get(percents.len() / 2) else { return BTreeMap::new() };
+        let Some(&median) = percents.get(percents.len() / 2) else { return Default::default() };
         let usual_max = percents[percents.len() * 3 / 4].max(median.saturating_add(MARGIN_PERCENT));
-        let load = |percent| if percent > usual_max { Load::Busy } else { Load::AboveMedian };
-        known().filter(|&(_, percent)| percent > median).map(|(node, percent)| (node, load(percent))).collect()
+        let reserves = self.readings.len() >= RESERVING_MEMBERS_MIN;
+        let with_load = |(node, percent): (NodeId, u8)| match percent {
+            _ if percent > usual_max => Some((node, Load::Busy(percent))),
+            _ if reserves && node.seat.is_multiple_of(RESERVED_ONE_IN) => Some((node, Load::Reserved)),
+            _ => (percent > median).then_some((node, Load::AboveMedian)),
+        };
+        (median, known().filter_map(with_load).collect())
     }
 }
 
@@ -90,7 +105,7 @@ mod tests {
                 asked += 1;
             }
         }
-        let busy = survey.above_median().into_iter().filter(|&(_, load)| load == Load::Busy);
+        let busy = survey.findings().1.into_iter().filter(|(_, load)| matches!(load, Load::Busy(_)));
         (asked, busy.map(|(node, _)| node.seat).collect())
     }
 
@@ -99,6 +114,16 @@ mod tests {
         assert_eq!(survey(400, |seat| if seat == 77 { 90 } else { 40 + seat as u8 % 8 }), (3 * 399, vec![77]));
         assert_eq!(survey(400, |_| 100).1, [0; 0]);
         assert_eq!(survey(100, |seat| seat as u8).1, Vec::from_iter(76..100));
+    }
+
+    #[test]
+    fn a_fifth_of_many_members_are_reserved_unless_they_are_busy() {
+        let reserved_of = |count: u32| {
+            let reading = |seat| (NodeId { seat, incarnation: 1 }, (Time::ZERO, Some(if seat == 5 { 90 } else { 40 })));
+            let survey = LoadSurvey { readings: (0..count).map(reading).collect(), ..LoadSurvey::default() };
+            survey.findings().1.into_values().filter(|&load| load == Load::Reserved).count()
+        };
+        assert_eq!([40, 400].map(reserved_of), [0, 79]);
     }
 
     #[test]

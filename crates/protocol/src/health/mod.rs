@@ -67,6 +67,9 @@ const STARVED_SLOWDOWN_MIN: u32 = 6;
 /// Network threads mostly sleep, and the kernel favours such threads, so they are slowed this much less than the rest.
 const SLOWDOWN_PER_STRETCH: u32 = 4;
 
+/// A large cluster whose median member has work for this much of the time has jobs that compete.
+const CONTENDED_PERCENT: u8 = 15;
+
 /// How long a node has gone without responding. The order is that of rising doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Liveness {
@@ -89,7 +92,9 @@ pub struct Health {
     /// The suspected peers that a witness cannot reach either.
     confirmed: BTreeSet<NodeId>,
     starved: BTreeSet<NodeId>,
-    /// The members that have lately had more work than the median one.
+    /// Zero on a small cluster, which has no survey.
+    median_busy_percent: u8,
+    /// The members that are reserved, or have lately had more work than the median one.
     loads: BTreeMap<NodeId, Load>,
     roster: Arc<Roster>,
     /// The peers whose reply to a ping on behalf of this node's clients is late, with no allowance for load.
@@ -161,7 +166,12 @@ impl Health {
 
     /// Whether `node` has lately had far more work than most members of a large cluster.
     pub fn is_busy(&self, node: NodeId) -> bool {
-        self.load(node) == Load::Busy
+        matches!(self.load(node), Load::Busy(_))
+    }
+
+    /// Whether jobs compete on this node, or most members of a large cluster have lately had work.
+    pub(crate) fn is_contended(&self) -> bool {
+        self.own_vitals.jobs > 1 || self.median_busy_percent >= CONTENDED_PERCENT
     }
 
     pub(crate) fn load(&self, node: NodeId) -> Load {

@@ -16,6 +16,11 @@ use crate::{JobSpec, JobState, ReduceTask, Report, StageProgress, StageReport, S
 /// About how fast a partition is rebuilt, on nodes that get the processor time that they ask for.
 const REBUILT_BYTES_PER_S: f64 = 100e6;
 
+/// In a wide job a rebuild waits for the slowest of all the holders, and each sends its uncommitted slices again. So it
+/// takes this many times as long, up to this. `journal/501-heavy-jobs-on-hundreds-of-nodes.md` has the measurements.
+const WIDE_REBUILD_FACTOR: u32 = 10;
+const WIDE_REBUILD_MAX: Duration = Duration::from_secs(12);
+
 /// Stage inputs that differ by less than this take about as long.
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 
@@ -183,6 +188,8 @@ impl StragglerRules<'_> {
         let slowdown = self.peers.health().median_slowdown();
         let bytes = self.peers.report(node).map_or(0, |report| report.state_bytes);
         let rebuild_time = Duration::from_secs_f64(bytes as f64 / REBUILT_BYTES_PER_S).saturating_mul(slowdown);
+        let if_wide = rebuild_time.saturating_mul(WIDE_REBUILD_FACTOR).min(WIDE_REBUILD_MAX);
+        let rebuild_time = if self.peers.is_wide() { rebuild_time.max(if_wide) } else { rebuild_time };
         let shows_broken_link = |(sender, report): (NodeId, &Report)| {
             report.unreached.iter().any(|task| sender == node || task.node == node)
         };

@@ -15,6 +15,9 @@ const DEBT_MAX: Duration = Duration::from_secs(2);
 /// Overdue answers may take this much beyond the refreshes' floor. It is earned back by refreshes that take less.
 const OVERDUE_CREDIT: Duration = Duration::from_secs(10);
 
+/// Openings may go before the floors of batch jobs for this long. See `journal/500-what-saturated-nodes-cost.md`.
+const OPENING_BURST: Duration = Duration::from_millis(500);
+
 /// A kind of work. The order is that of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
@@ -73,6 +76,26 @@ impl RefreshDebt {
 
     pub(super) fn charge(&mut self, is_refresh: bool, time: Duration) {
         self.0 = (self.0 + (f64::from(is_refresh) - Class::Refresh.floor()) * time.as_secs_f64()).max(0.0);
+    }
+}
+
+/// The seconds for which openings may still go before the floors of batch jobs. They are earned only while no opening waits,
+/// so a lasting overload has none.
+#[derive(Default)]
+pub(super) struct OpeningBurst(f64);
+
+impl OpeningBurst {
+    pub(super) fn has_credit(&self) -> bool {
+        self.0 > 0.0
+    }
+
+    pub(super) fn charge(&mut self, charged: Class, is_an_opening_waiting: bool, time: Duration) {
+        let rate = match charged {
+            Class::Opening => -1.0,
+            _ if is_an_opening_waiting => 0.0,
+            _ => Class::Opening.floor(),
+        };
+        self.0 = (self.0 + rate * time.as_secs_f64()).clamp(0.0, OPENING_BURST.as_secs_f64());
     }
 }
 

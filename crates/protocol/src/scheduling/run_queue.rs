@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use firstlight_model::JobId;
 
-use super::classes::{Class, Floors, RefreshDebt};
+use super::classes::{Class, Floors, OpeningBurst, RefreshDebt};
 use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
 use super::pressure::{CROWD, Pressure};
 use super::tasks::Priority;
@@ -59,6 +59,7 @@ pub struct RunQueue<E> {
     /// The virtual time of the job that each class served last.
     turns: [Duration; Class::ALL.len()],
     floors: Floors,
+    burst: OpeningBurst,
     refresh_debt: RefreshDebt,
     /// The opening that was last found to be the oldest, and the seconds that such openings are owed.
     oldest_opening: (Option<JobId>, f64),
@@ -82,6 +83,7 @@ impl<E> RunQueue<E> {
             waiting: Default::default(),
             turns: Default::default(),
             floors: Floors::default(),
+            burst: OpeningBurst::default(),
             refresh_debt: RefreshDebt::default(),
             oldest_opening: (None, 0.0),
             users: BTreeMap::new(),
@@ -147,7 +149,7 @@ impl<E> RunQueue<E> {
     /// turn it is, or a refresh's brief task.
     pub fn next_urgent(&mut self, job: JobId, class: Class) -> Option<WorkItem<E>> {
         // The item is in no queue while it yields, so its floor is seen to here. A spare one has none of its own.
-        let is_owed = self.floors.is_owed(class.min(Class::Background))
+        let is_owed = self.floors.is_owed(class.min(Class::Background)) && !self.gives_way_to_a_burst(class)
             || self.jobs.get(&job).is_some_and(|entry| entry.demand.class == Class::Opening);
         if !self.quick.is_empty() || !is_owed && self.next_class()? == Class::Opening {
             return self.next_item();
@@ -158,12 +160,13 @@ impl<E> RunQueue<E> {
         self.dispatch(job, class)
     }
 
-    /// The first task in order of priority, skipping all chunks.
+    /// The first task in order of priority, skipping all chunks. While a burst of openings runs, batch jobs' other tasks wait.
     pub fn next_task(&mut self) -> Option<WorkItem<E>> {
         self.next_quick().or_else(|| {
             let with_task = |class| Some((self.jobs_in(class).find(|(_, entry)| entry.has_task())?.0, class));
             let (job, class) = Class::ALL.into_iter().filter(|it| !it.is_for_answers()).find_map(with_task)?;
-            self.dispatch_from(job, class, false)
+            let gives_way = class > Class::Continuous && self.burst.has_credit() && self.runs_an_opening();
+            if gives_way { None } else { self.dispatch_from(job, class, false) }
         })
     }
 
@@ -180,6 +183,11 @@ impl<E> RunQueue<E> {
             let (job, class) = [Class::Opening, Class::Overdue].into_iter().find_map(first_in)?;
             self.dispatch(job, class)
         })
+    }
+
+    /// Whether openings wait that are to go first, and only other work has threads.
+    pub fn holds_up_a_burst(&self) -> bool {
+        self.has_burst() && !self.runs_an_opening()
     }
 
     /// The next chunk of a continuous job that is behind.
@@ -203,6 +211,7 @@ impl<E> RunQueue<E> {
         self.now += time;
         self.served[class as usize] += took;
         self.floors.charge(class, time);
+        self.burst.charge(class, !self.waiting[Class::Opening as usize].is_empty(), time);
         let charged = self.update(job, |entry| {
             entry.charge(class, time);
             (entry.user, entry.demand)
@@ -276,7 +285,22 @@ impl<E> RunQueue<E> {
     }
 
     fn next_class(&self) -> Option<Class> {
-        self.floors.choose(|class| self.jobs_in(class).next().is_some())
+        self.floors.choose(|class| !self.gives_way_to_a_burst(class) && self.jobs_in(class).next().is_some())
+    }
+
+    fn gives_way_to_a_burst(&self, class: Class) -> bool {
+        class > Class::Continuous && self.has_burst()
+    }
+
+    /// Whether an opening waits that may go before the floors of batch jobs.
+    fn has_burst(&self) -> bool {
+        self.burst.has_credit() && !self.waiting[Class::Opening as usize].is_empty()
+    }
+
+    fn runs_an_opening(&self) -> bool {
+        self.jobs
+            .values()
+            .any(|entry| entry.demand.class == Class::Opening && entry.running_items > entry.waiting_items)
     }
 
     /// The oldest opening, if it is owed time and no cheap job waits for its first estimate.

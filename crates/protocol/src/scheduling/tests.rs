@@ -92,6 +92,16 @@ fn a_brief_rush_has_the_node_to_itself() {
 }
 
 #[test]
+fn openings_that_have_been_away_go_before_overdue_answers_for_half_a_second() {
+    let overdue = Demand { urgency: Urgency::Overdue, ..refreshing() };
+    let mut queue = busy_with(&[("ann", Demand::of_tasks(Opening)), ("bob", overdue), ("cy", mapping(Finishing))]);
+    shares::<1>(&mut queue, 2000);
+    queue.set_demand(JobId(0), mapping(Opening));
+    assert_eq!(shares(&mut queue, 500), [100, 0]);
+    assert!(matches!(shares(&mut queue, 2000), [_, 48..=55, _]));
+}
+
+#[test]
 fn the_opening_that_costs_the_cluster_least_goes_first_and_equal_ones_go_by_age() {
     let jobs = [opening(100, 400), opening(2000, 4), opening(250, 4), opening(240, 4)].map(|demand| ("ann", demand));
     assert_eq!(shares(&mut busy_with(&jobs), 50), [0, 0, 100, 0]);

@@ -3,6 +3,7 @@
 //! The last two depend on how large the aggregate state will grow: see [`StateForecast`].
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Request;
@@ -38,6 +39,11 @@ const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
 /// Up to that many, a reducer is to receive no more than this of those copies. Each further reducer is one more node
 /// that every estimate waits for, and forecasts of small states are often several times too high.
 const RECEIVED_BYTES_FOR_A_REDUCER: f64 = (64 << 20) as f64;
+/// Among this many nodes some are always saturated, and each round waits for the slowest reducer. So there, a state that
+/// calls for reducers in this range gets more than the fewest only to keep each one's copies below this.
+const MANY_NODES: u32 = 128;
+const MIDDLING_REDUCERS: RangeInclusive<u32> = 12..=64;
+const RECEIVED_BYTES_AMONG_MANY: f64 = (256 << 20) as f64;
 
 /// A plan lists at most so many stretches of its table, in about 20 KB. Mappers prune the blocks that lie between more.
 const RANGES_MAX: usize = 2048;
@@ -101,6 +107,7 @@ pub(super) fn by_forecast(
     }
     let for_copies = forecast.bytes_sent_by(request.placement.node_count(), rows) / RECEIVED_BYTES_FOR_A_REDUCER;
     wanted = wanted.max((for_copies.ceil() as u32).min(REDUCERS_FOR_RECURRING_KEYS));
+    wanted = fewer_among_many_nodes(wanted, &forecast, request.placement.node_count(), rows, || max_groups(&split));
     plan.reducers = options.reducers.unwrap_or(affordable_reducers(wanted, request.threads)).max(1);
     if let Some(key_use) = KeyUse::of(&split).filter(|it| it.design.counts_keys() && !options.blocking)
         && let Some(mut sampled) = starting_with_sample(&plan, request, &split.path, 1.0)
@@ -130,6 +137,22 @@ pub(super) fn by_forecast(
 
 pub(super) fn reducers_for(state_bytes: f64) -> u32 {
     (state_bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32
+}
+
+/// See [`MANY_NODES`], and `journal/500-what-saturated-nodes-cost.md`.
+fn fewer_among_many_nodes(
+    wanted: u32,
+    forecast: &StateForecast,
+    nodes: u32,
+    rows: f64,
+    max_groups: impl FnOnce() -> Option<f64>,
+) -> u32 {
+    if nodes < MANY_NODES || forecast.group_bytes == 0.0 || !MIDDLING_REDUCERS.contains(&wanted) {
+        return wanted;
+    }
+    let most_bytes = max_groups().map_or(f64::MAX, |groups| groups * forecast.group_bytes * f64::from(nodes));
+    let for_copies = forecast.bytes_sent_by(nodes, rows).min(most_bytes) / RECEIVED_BYTES_AMONG_MANY;
+    (for_copies.ceil() as u32).clamp(*MIDDLING_REDUCERS.start(), wanted)
 }
 
 fn affordable_reducers(wanted: u32, threads: u32) -> u32 {
@@ -309,6 +332,18 @@ fn scan_of(plan: &Plan, request: &Request, path: &ScanPath, blocks: BlockId, nee
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn among_many_nodes_a_middling_state_has_few_reducers_unless_its_copies_are_large() {
+        let forecast = |group_bytes| {
+            let mut forecast = StateForecast::DEFAULT;
+            forecast.group_bytes = group_bytes;
+            forecast
+        };
+        let reducers = |nodes, groups| fewer_among_many_nodes(32, &forecast(50.0), nodes, 1e9, || groups);
+        assert_eq!([reducers(400, Some(5e4)), reducers(400, None), reducers(100, Some(5e4))], [12, 32, 32]);
+        assert_eq!(fewer_among_many_nodes(32, &forecast(0.0), 400, 1e9, || None), 32, "nothing is known of its size");
+    }
 
     #[test]
     fn reducers_follow_the_state_and_the_threads() {

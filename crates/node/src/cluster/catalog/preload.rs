@@ -132,8 +132,8 @@ impl Catalog {
 fn blocks_to_hold(sample: &Sample, me: NodeId, nodes: &[NodeId], bytes: u64) -> Vec<BlockId> {
     let (files, levels) = (sample.files(), sample.levels_from(0));
     let (mut first, mut last) = (Vec::new(), Vec::new());
-    for level in levels.iter().skip(1) {
-        let (held, backed) = lanes_cached_by(me, level.lanes(), nodes);
+    for (below, level) in levels.iter().zip(levels.iter().skip(1)) {
+        let (held, backed) = lanes_cached_by(me, level.lanes(), Some(below.lanes()), nodes);
         let blocks_in = |lanes: Vec<u32>| lanes.into_iter().flat_map(|lane| level.blocks_in(lane));
         first.extend(blocks_in(held));
         if is_small_level(level.blocks.len(), nodes) { &mut first } else { &mut last }.extend(blocks_in(backed));
