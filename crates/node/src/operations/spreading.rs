@@ -6,6 +6,7 @@
 //! Invariant: the job's id is fixed before the submit is passed on. So if the other node fails or is slow, this one can
 //! submit the job itself, and at most one of the two starts it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -83,19 +84,22 @@ impl Spreader {
         self.submitter.submit(id, key.is_some() || other.is_some(), user, submission, abandoned).await
     }
 
-    /// The node whose turn it is, if this one has enough jobs, or is busier than most.
+    /// The node whose turn it is, if this one has enough jobs, or is busier than most. On a saturated node a usable
+    /// estimate takes 0.2 to 0.4 s longer, so that chooses among the reserved nodes, if there are any.
     fn choose_other_node(&self) -> Option<NodeId> {
         let Submitter { membership, coordinators, under_way, .. } = &*self.submitter;
         let members = membership.members();
         let kept = (CLUSTER_JOBS_KEPT / members.sorted_ids().len().max(1)).max(JOBS_KEPT_MIN);
         let health = self.health.current();
         let has_room = coordinators.count() + under_way.count() < kept && !health.is_busy(membership.id());
-        if has_room || self.submitter.is_leaving() {
+        let relieving = BTreeSet::from_iter(health.relieving_nodes());
+        if has_room && relieving.is_empty() || self.submitter.is_leaving() {
             return None;
         }
         let is_able =
             |node| health.liveness(node) == Liveness::Alive && !health.is_starved(node) && !health.is_busy(node);
-        let able = Vec::from_iter(members.iter().filter(|it| !it.is_leaving && is_able(it.id)).map(|it| it.id));
+        let able = members.iter().filter(|it| !it.is_leaving && is_able(it.id)).map(|it| it.id);
+        let able = Vec::from_iter(able.filter(|node| relieving.is_empty() || relieving.contains(node)));
         let turn = self.turn.fetch_add(1, Relaxed).checked_rem(able.len())?;
         Some(able[turn]).filter(|&node| node != membership.id())
     }

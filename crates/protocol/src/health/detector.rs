@@ -204,6 +204,7 @@ impl Detector {
             roster,
             ..Health::default()
         };
+        health.is_saturated = self.loads.is_saturated();
         let on_time = health.vitals.values().filter(|vitals| vitals.stretch == 1).count();
         let most_are_on_time = 2 * on_time > health.vitals.len();
         let is_alone_late = own_vitals.stretch >= LATE_STRETCH && most_are_on_time;

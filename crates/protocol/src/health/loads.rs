@@ -23,6 +23,10 @@ const SURVEY_PERIOD: Duration = Duration::from_secs(20);
 /// The time constant of a node's own reading. It is longer than the period, or readings of different ages could not be compared.
 const RECENT: Duration = Duration::from_secs(30);
 
+/// A node is saturated if its threads have had work for this share of about so long.
+const SATURATED_SHARE: f64 = 0.85;
+const SATURATED_FOR: Duration = Duration::from_millis(300);
+
 /// A busy node's reading is this many points above the median.
 const MARGIN_PERCENT: u8 = 10;
 
@@ -44,6 +48,7 @@ pub(crate) enum Load {
 pub(super) struct LoadSurvey {
     last_tick: Time,
     own_share: f64,
+    latest_share: f64,
     /// When each member was last heard or asked, and the percentage that it last gave.
     readings: BTreeMap<NodeId, (Time, Option<u8>)>,
 }
@@ -51,6 +56,10 @@ pub(super) struct LoadSurvey {
 impl LoadSurvey {
     pub(super) fn own_percent(&self) -> u8 {
         (100.0 * self.own_share) as u8
+    }
+
+    pub(super) fn is_saturated(&self) -> bool {
+        self.latest_share >= SATURATED_SHARE
     }
 
     pub(super) fn on_heard(&mut self, from: NodeId, busy_percent: u8) {
@@ -61,6 +70,7 @@ impl LoadSurvey {
     pub(super) fn on_tick(&mut self, now: Time, members: &[NodeId], me: NodeId, busy_share: f64) -> Vec<NodeId> {
         let elapsed = now - std::mem::replace(&mut self.last_tick, now);
         self.own_share += (busy_share - self.own_share) * elapsed.div_duration_f64(RECENT).min(1.0);
+        self.latest_share += (busy_share - self.latest_share) * elapsed.div_duration_f64(SATURATED_FOR).min(1.0);
         let members = if is_large_cluster(members.len()) { members } else { &[] };
         self.readings.retain(|node, _| members.binary_search(node).is_ok());
 
@@ -124,6 +134,16 @@ mod tests {
             survey.findings().1.into_values().filter(|&load| load == Load::Reserved).count()
         };
         assert_eq!([40, 400].map(reserved_of), [0, 79]);
+    }
+
+    #[test]
+    fn a_node_is_saturated_after_half_a_second_of_work_and_no_longer_after_an_idle_tick() {
+        let (mut survey, me) = (LoadSurvey::default(), NodeId { seat: 0, incarnation: 1 });
+        let is_saturated_at = |&tick: &u32| {
+            survey.on_tick(TICK * tick, &[me], me, f64::from(tick < 8));
+            survey.is_saturated()
+        };
+        assert_eq!(Vec::from_iter((1..10).filter(is_saturated_at)), [5, 6, 7]);
     }
 
     #[test]

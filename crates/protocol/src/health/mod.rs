@@ -94,6 +94,7 @@ pub struct Health {
     starved: BTreeSet<NodeId>,
     /// Zero on a small cluster, which has no survey.
     median_busy_percent: u8,
+    is_saturated: bool,
     /// The members that are reserved, or have lately had more work than the median one.
     loads: BTreeMap<NodeId, Load>,
     roster: Arc<Roster>,
@@ -167,6 +168,11 @@ impl Health {
     /// Whether `node` has lately had far more work than most members of a large cluster.
     pub fn is_busy(&self, node: NodeId) -> bool {
         matches!(self.load(node), Load::Busy(_))
+    }
+
+    /// The nodes that are reserved for openings, if this one is saturated just now and so had better leave a new job to them.
+    pub fn relieving_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.loads.iter().filter(|&(_, &load)| self.is_saturated && load == Load::Reserved).map(|(&node, _)| node)
     }
 
     /// Whether jobs compete on this node, or most members of a large cluster have lately had work.
