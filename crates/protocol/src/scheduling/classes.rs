@@ -80,7 +80,7 @@ impl RefreshDebt {
 }
 
 /// The seconds for which openings may still go before the floors of batch jobs. They are earned only while no opening waits,
-/// so a lasting overload has none.
+/// so a lasting overload has none, and only by wide jobs' work, whose shuffle leaves the threads a small part of the node.
 #[derive(Default)]
 pub(super) struct OpeningBurst(f64);
 
@@ -89,11 +89,11 @@ impl OpeningBurst {
         self.0 > 0.0
     }
 
-    pub(super) fn charge(&mut self, charged: Class, is_an_opening_waiting: bool, time: Duration) {
+    pub(super) fn charge(&mut self, charged: Class, earns: bool, time: Duration) {
         let rate = match charged {
             Class::Opening => -1.0,
-            _ if is_an_opening_waiting => 0.0,
-            _ => Class::Opening.floor(),
+            _ if earns => Class::Opening.floor(),
+            _ => 0.0,
         };
         self.0 = (self.0 + rate * time.as_secs_f64()).clamp(0.0, OPENING_BURST.as_secs_f64());
     }

@@ -13,6 +13,7 @@ use super::classes::{Class, Floors, OpeningBurst, RefreshDebt};
 use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
 use super::pressure::{CROWD, Pressure};
 use super::tasks::Priority;
+use crate::health::peers::NARROW_NODES_MAX;
 
 /// The oldest opening has half of the openings' time once it is this old. By cost alone, the costliest would wait for a
 /// moment with no other opening, which on a busy node may never come.
@@ -211,12 +212,16 @@ impl<E> RunQueue<E> {
         self.now += time;
         self.served[class as usize] += took;
         self.floors.charge(class, time);
-        self.burst.charge(class, !self.waiting[Class::Opening as usize].is_empty(), time);
         let charged = self.update(job, |entry| {
             entry.charge(class, time);
             (entry.user, entry.demand)
         });
-        let Some((user, Demand { is_queued, class: own_class, .. })) = charged else { return };
+        let Some((user, Demand { is_queued, class: own_class, width, .. })) = charged else { return };
+        self.burst.charge(
+            class,
+            width as usize > NARROW_NODES_MAX && self.waiting[Class::Opening as usize].is_empty(),
+            time,
+        );
         // Time that nobody else wanted is free.
         let displaces = [Class::Opening, Class::Finishing].iter().any(|&it| !self.waiting[it as usize].is_empty());
         self.refresh_debt.charge(class.is_for_answers() && own_class != Class::Continuous && displaces, time);

@@ -92,11 +92,13 @@ fn a_brief_rush_has_the_node_to_itself() {
 }
 
 #[test]
-fn openings_that_have_been_away_go_before_overdue_answers_for_half_a_second() {
-    let overdue = Demand { urgency: Urgency::Overdue, ..refreshing() };
-    let mut queue = busy_with(&[("ann", Demand::of_tasks(Opening)), ("bob", overdue), ("cy", mapping(Finishing))]);
+fn openings_that_have_been_away_go_before_wide_jobs_overdue_answers_for_half_a_second() {
+    let overdue = Demand { urgency: Urgency::Overdue, width: 400, ..refreshing() };
+    let finishing = Demand { width: 400, ..mapping(Finishing) };
+    let mut queue = busy_with(&[("ann", Demand::of_tasks(Opening)), ("bob", overdue), ("cy", finishing)]);
     shares::<1>(&mut queue, 2000);
     queue.set_demand(JobId(0), mapping(Opening));
+    assert!(queue.holds_up_a_burst());
     assert_eq!(shares(&mut queue, 500), [100, 0]);
     assert!(matches!(shares(&mut queue, 2000), [_, 48..=55, _]));
 }

@@ -188,3 +188,15 @@ fn a_race_leaves_no_gap_in_the_cut() {
     let cuts = Vec::from_iter(run_story(job).iter().map(|outcome| outcome.cut_sizes[2]));
     assert_eq!(cuts, [2048; 10]);
 }
+
+/// Its top level has 1,024 lanes, and a twentieth of the nodes are slow.
+#[test]
+fn an_opening_on_400_nodes_needs_under_half_of_them_and_no_store() {
+    let faults = vec![at_the_start(Victim::Seats(40..60), Harm::Slow)];
+    let job = |calm| Scenario { nodes: 400, chunks: 8192, usable_percent: 25, ..wider(calm) };
+    for outcome in run_story_often(1, |calm| Scenario { fetch_time: seconds(10), faults: faults.clone(), ..job(calm) })
+    {
+        assert!(outcome.opening.nodes < 200, "{:?}", outcome.opening);
+        assert!(outcome.usable_at.unwrap() < seconds(2), "{:?}", outcome.usable_at);
+    }
+}
