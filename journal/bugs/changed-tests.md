@@ -208,3 +208,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_sql.py::test_now_is_one_moment_for_the_whole_job` failed once on an overloaded machine. It let `now()` be 1 ms early, but the cluster's clock is early by the delay of a peer's reply, by design. It allows that reply's timeout of 300 ms, and waits as long between its two jobs. That bound is looser; the demands of one moment for a job, and a later one for the next, are the same. Second reader, by reading: the old bound demanded more than the manual promises. The new one is looser, and still fails a time that is reused from the job before.
 - `tests/faults/chaos/__main__.py` filled the nodes' disks and demanded that a job fail, even with `--cached`, where nothing spills. That step now needs `spills`, as `fill_nodes_disk` does. Every other run with hosts still makes it, and a cached run still fills the shared store. Awaiting a second reader.
 - `tests/faults/chaos`: the nemesis demanded progress only of the last 60 requests, during a fault and after it, and the porter looked only at their outputs. All three now also take every older request whose client still waits (`Record.watched`). That only adds demands. Awaiting a second reader.
+- `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Awaiting a second reader.

@@ -83,7 +83,7 @@ impl DerivedLimits {
             disk_bytes: limits.disk_bytes,
             page_bytes,
             window_bytes: (merge_bytes / 8).clamp(page_bytes, 2 * MIB),
-            step_bytes: 32 * page_bytes,
+            step_bytes: (merge_bytes / 4).clamp(512 * KIB, 8 * MIB),
             group_bytes: (limits.memory_bytes / 6).max(8 * MIB),
             fan_in: (merge_bytes / 2 / page_bytes).max(4) as usize,
         }

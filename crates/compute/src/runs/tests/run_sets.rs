@@ -108,8 +108,8 @@ fn keys_that_never_recur_are_merged_only_to_bound_the_number_of_runs() {
 #[test]
 fn a_long_compaction_is_made_in_steps_and_may_be_cut_short() {
     for interruption in ["none", "read", "take", "keep"] {
-        let (run_store, _folder) = run_store(8 * MIB, u64::MAX);
-        let lists = ChunkLists::new(4000, 100_000);
+        let (run_store, _folder) = run_store(32 * MIB, u64::MAX);
+        let lists = ChunkLists::new(16_000, 400_000);
         let run_set = RunSet::new(&run_store, Purpose::Reducing);
         for chunk in (0..).take_while(|_| lists.combined_rows.load(Relaxed) == 0) {
             lists.add_chunk(&run_set, chunk).unwrap();
