@@ -1,15 +1,49 @@
 //! Finds a struct's member by its name in any case, as a column is found. Names after a dot arrive in lower case.
+//!
+//! In a subquery, `depot.id` is a member if the column `depot` has one of that name, and otherwise a column of the outer table
+//! `depot`. The binder knows no types, so it writes [both meanings](member_or_outer_column), and one is picked here.
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Column, DFSchema, Result, TableReference};
 use datafusion::functions::core::expr_fn::get_field;
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawFieldAccessExpr};
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Ident};
+
+/// An operator that no query can spell.
+const MEMBER_OR: &str = "MEMBER OR";
+
+/// The column `table.name`, spelled so that DataFusion cannot take it for a member. A table matches under any schema.
+pub(super) fn outer_column(table: Ident, name: Ident) -> ast::Expr {
+    ast::Expr::CompoundIdentifier(vec![Ident::with_quote('"', "OUTER"), table, name])
+}
+
+/// The member `name` of the column `holder`, or else the column `name` of the outer table `holder`.
+pub(super) fn member_or_outer_column(holder: &Ident, name: &Ident) -> ast::Expr {
+    ast::Expr::Nested(Box::new(ast::Expr::BinaryOp {
+        left: Box::new(ast::Expr::Identifier(holder.clone())),
+        op: BinaryOperator::Custom(MEMBER_OR.to_owned()),
+        right: Box::new(outer_column(holder.clone(), name.clone())),
+    }))
+}
 
 #[derive(Debug)]
 pub(super) struct Members;
 
 impl ExprPlanner for Members {
+    fn plan_binary_op(&self, both: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let name = match (&both.op, &both.right) {
+            (BinaryOperator::Custom(op), Expr::OuterReferenceColumn(_, it) | Expr::Column(it)) if op == MEMBER_OR => {
+                &it.name
+            }
+            _ => return Ok(PlannerResult::Original(both)),
+        };
+        let holder = both.left.get_type(schema).ok();
+        let found = holder.as_ref().and_then(|holder| member(holder, name));
+        let inner = get_field(both.left, found.map_or(name, |it| it.name()));
+        Ok(PlannerResult::Planned(if inner.get_type(schema).is_ok() { inner } else { both.right }))
+    }
+
     fn plan_compound_identifier(
         &self,
         field: &Field,

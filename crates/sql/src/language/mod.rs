@@ -75,7 +75,6 @@ mod shadowing;
 mod snippets;
 mod subquery_names;
 mod syntax;
-mod table_names;
 mod text_limits;
 mod texts;
 mod ties;
@@ -150,18 +149,7 @@ impl Query {
     pub(super) fn in_environment(environment: Environment, sql: &str, tables: &Tables) -> Result<Query> {
         let plan = |syntax| Query::of(syntax, environment, tables);
         let syntax = Syntax::new(sql, environment.edition, environment.zone.is_some())?;
-        // In a subquery, DataFusion takes `depot.id` for a member of the column `depot`, and not for an outer table's column.
-        // That is right if the column is a struct, and the binder does not know the types of computed columns.
-        let with_other_names = |error: Error| {
-            if !matches!(&error, Error::Query(why) if why.to_string().contains("Cannot access field")) {
-                return Err(error);
-            }
-            let mut renamed = syntax.clone();
-            table_names::set_apart(&mut renamed.statement);
-            selects::name_all(&mut renamed.statement);
-            plan(renamed).or(Err(error))
-        };
-        plan(syntax.clone()).or_else(with_other_names).map_err(|error| {
+        plan(syntax.clone()).map_err(|error| {
             let is_valid = |statement| plan(Syntax { statement, ..syntax.clone() }).is_ok();
             error.or_at(|| error_location::locate(&syntax.statement, is_valid))
         })

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{Expr, Ident, Select, SelectItem};
 
 use crate::error::{Error, Result};
 use crate::language::walk::visit_expressions_mut;
-use crate::language::{catalog, snippets};
+use crate::language::{catalog, members, snippets};
 
 pub(super) struct Alias {
     pub name: String,
@@ -94,7 +94,7 @@ fn qualify(definition: &mut Expr, columns: &[Column], inner_tables: &HashSet<Str
         let tables = named.map(|column| column.relation.as_ref().map(|relation| relation.table()));
         match tables.filter(|found| table.is_none() || *found == table).collect::<Vec<_>>()[..] {
             [Some(table)] if !inner_tables.contains(table) => {
-                *expr = Expr::CompoundIdentifier(vec![Ident::with_quote('"', table), name.clone()]);
+                *expr = members::outer_column(Ident::with_quote('"', table), name.clone());
                 ControlFlow::Continue(())
             }
             _ => ControlFlow::Break(()),

@@ -11,11 +11,12 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::aliases::without_brackets;
+use super::stars::is_of;
 use super::{Binder, Scope};
 use crate::error::{Error, Result};
 use crate::language::forms::{dates, pivots};
 use crate::language::walk::{walk, walk_mut};
-use crate::language::{snippets, text_limits, using};
+use crate::language::{members, snippets, text_limits, using};
 
 /// The most terms that substitution may add. Aliases that are built from aliases can double at every step.
 const ADDED_TERMS_MAX: usize = 5_000;
@@ -63,6 +64,15 @@ impl Binder<'_> {
             }
             _ => Ok(None),
         }
+    }
+
+    /// Whether `table.name` is a column of an outer query, and a nearer one has a column that is called `table`.
+    fn is_behind_a_namesake(&self, table: &Ident, name: &Ident) -> bool {
+        let is_meant = |column: &Column| column.name == name.value && is_of(column, Some(&table.value));
+        let owner = self.scopes.iter().rposition(|scope| scope.columns.iter().any(is_meant));
+        let nearer = owner.map_or(&[][..], |owner| &self.scopes[owner + 1..]);
+        let mut visible = nearer.iter().map(|scope| &scope.columns).chain(nearer.last().map(|scope| &scope.selected));
+        visible.any(|columns| columns.iter().filter(|column| column.name == table.value).count() == 1)
     }
 
     /// The definition of the alias that `name` means, if it means one that the planner would not find.
@@ -153,6 +163,12 @@ impl VisitorMut for Names<'_, '_> {
                 self.binder.resolve(name).map_or_else(ControlFlow::Break, ControlFlow::Continue)?
         {
             *expr = Expr::Nested(Box::new(definition));
+        }
+        if let (Expr::CompoundIdentifier(path), 0) = (&*expr, self.depth)
+            && let [table, name] = &path[..]
+            && self.binder.is_behind_a_namesake(table, name)
+        {
+            *expr = members::member_or_outer_column(table, name);
         }
         ControlFlow::Continue(())
     }
