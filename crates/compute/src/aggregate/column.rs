@@ -6,10 +6,13 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, DictionaryArray, Int32Array, Int64Array, NullBufferBuilder, UInt32Array,
+    make_array,
+};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::compute::take;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
-use arrow_select::dictionary::garbage_collect_any_dictionary;
 use firstlight_storage::simd;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,6 +21,7 @@ use super::arrays::{SHORT_BYTES, binary_of_measured, binary_of_short};
 use super::dictionary::{DictionaryEncoded, logical_nulls};
 use super::encoding::{Encoding, cast};
 use super::error::failure;
+use super::ranking::rank;
 use crate::error::Result;
 
 /// A dictionary's strings are mostly distinct, so room for them is made at once. Those of rows may all be the same.
@@ -175,11 +179,21 @@ impl Column {
 
 /// Drops the entries that `batch` does not use, if its dictionary has more entries than the chunk has rows. A joined
 /// table's column has all of that table in its dictionary. Decoding the batch would copy a long value for each row.
+///
+/// Arrow's own kernel would visit every entry, and a dimension may have a hundred for each row of the chunk.
 fn trimmed(batch: &ArrayRef, chunk_rows: usize) -> Result<ArrayRef> {
-    match batch.as_any_dictionary_opt().filter(|dictionary| dictionary.values().len() > chunk_rows) {
-        Some(dictionary) => garbage_collect_any_dictionary(dictionary).map_err(failure),
-        None => Ok(batch.clone()),
-    }
+    let Some(dictionary) = batch.as_any_dictionary_opt().filter(|it| it.values().len() > chunk_rows) else {
+        return Ok(batch.clone());
+    };
+    let (codes, nulls) = (dictionary.normalized_keys(), dictionary.keys().nulls());
+    let (mut ranks, unused) = (simd::mapped(&codes, |code| code as u32), dictionary.values().len() as u32);
+    for_each_null(nulls, |row| ranks[row] = unused);
+    let mut rows = rank(&mut ranks, unused);
+    rows.truncate(rows.len() - dictionary.keys().null_count().min(1));
+    let used = UInt32Array::from_iter_values(rows.iter().map(|&row| codes[row as usize] as u32));
+    let entries = take(dictionary.values(), &used, None).map_err(failure)?;
+    let ranks = Int32Array::new(simd::mapped(&ranks, |rank| rank as i32).into(), nulls.cloned());
+    Ok(Arc::new(DictionaryArray::try_new(ranks, entries).map_err(failure)?))
 }
 
 /// The NULLs of several batches, end to end, if there are any.

@@ -44,6 +44,7 @@ mod observing;
 mod percentile;
 mod products;
 mod radix;
+mod ranking;
 mod replicate_totals;
 mod replicates;
 mod retiring;

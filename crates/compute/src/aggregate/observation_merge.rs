@@ -12,9 +12,9 @@ use firstlight_model::{BlockId, Level};
 
 use super::alignment::Alignment;
 use super::arrays::{close_empty_rows, list_of};
-use super::buckets::rank;
 use super::measures::{Observations, unobserved};
 use super::moments::{level_number, replicate_of};
+use super::ranking::rank;
 use crate::error::Result;
 
 /// A bitmap with this many bits for each observation is still quicker than sorting them.

@@ -42,8 +42,10 @@ impl Finisher {
             [Operator { plan: LogicalPlan::Sort(_), .. }, rest @ ..] => rest,
             all => all,
         };
+        let mut others = local::without_repeats(operators.iter().flat_map(Operator::other_inputs))?.into_iter();
         let operators = operators.iter().map(|operator| {
-            Ok((operator.clone(), operator.other_inputs().into_iter().map(local::evaluate).collect::<Result<_>>()?))
+            let own = others.by_ref().take(operator.other_inputs().len());
+            Ok((operator.clone(), own.map(|other| local::evaluate(&other)).collect::<Result<_>>()?))
         });
         Ok(Finisher { reduced: split.reduced_schema().clone(), operators: operators.collect::<Result<_>>()? })
     }

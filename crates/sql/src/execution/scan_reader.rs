@@ -176,8 +176,10 @@ impl ScanReader {
 
     fn is_ruled_out(&self, block: BlockId) -> bool {
         let [own, of_sample] = &self.pruners;
-        let (pruner, block) = self.in_sample(block).map_or((own, block), |(_, block)| (of_sample, block));
-        pruner.as_ref().is_some_and(|pruner| pruner.rules_out(block))
+        match self.in_sample(block) {
+            Some((_, block)) => of_sample.as_ref().is_some_and(|pruner| pruner.rules_out(block)),
+            None => own.as_ref().is_some_and(|pruner| pruner.rules_out(block)) || self.scan_filter.lacks_keys(block),
+        }
     }
 
     fn in_sample(&self, block: BlockId) -> Option<(&SampleReader, BlockId)> {

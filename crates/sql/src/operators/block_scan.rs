@@ -25,6 +25,16 @@ impl BlockScan {
         Ok(BlockScan { table: path.table.clone(), filter: filter.with_key_filters(key_filters, path), is_packed })
     }
 
+    /// Those of the `blocks` that may have a row for the later joins. Their `columns` are fetched ahead of the reader.
+    pub(crate) fn reading_ahead(
+        &self,
+        mut blocks: Vec<BlockId>,
+        columns: &[usize],
+    ) -> impl Iterator<Item = BlockId> + use<> {
+        blocks.retain(|&block| !self.filter.lacks_keys(block));
+        self.table.reading_ahead(blocks, columns)
+    }
+
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<()> {
         if !self.is_packed {
             let batches = self.table.read(block, &self.filter.full.columns)?.batches;

@@ -20,7 +20,7 @@ use super::join_index::{JoinIndex, any_null, first_matches, is_match};
 use super::key_filter::{KeyFilter, column_behind};
 use super::{Expression, RowBatch, Sink};
 use crate::error::{Error, Result};
-use crate::semantics::CatalogTable;
+use crate::semantics::{CatalogTable, can_fail};
 
 /// Pairs are passed on in batches of about this many, so that a join that multiplies rows needs little memory.
 const PAIRS_IN_A_BATCH: usize = 1 << 17;
@@ -67,6 +67,8 @@ pub(super) struct BroadcastJoin {
     key_filters: Vec<KeyFilter>,
     /// The join's non-equality condition, and the columns that it reads.
     residual: Option<(Expression, Columns)>,
+    /// Whether only the existence of a match matters, and the pairs that are then left untested could not have failed.
+    stops_at_a_match: bool,
     output: Columns,
     unknown: Unknown,
 }
@@ -112,8 +114,10 @@ impl BroadcastJoin {
             }));
         }
 
+        let mut stops_at_a_match = !matches!(kind, JoinKind::Inner | JoinKind::Outer);
         let residual = join.filter.as_ref().map(|filter| {
             let both = join.left.schema().join(join.right.schema())?;
+            stops_at_a_match &= !can_fail(filter, &both);
             let (condition, mut read) = (Expression::compile(filter, &both)?, vec![false; both.fields().len()]);
             condition.mark_inputs(&mut read);
             Ok::<_, Error>((condition, by_side(&read)))
@@ -124,7 +128,18 @@ impl BroadcastJoin {
         };
         let keys = keys_of(join, side).map(|key| Expression::compile(key, probe_schema)).collect::<Result<_, _>>()?;
         let residual = residual.transpose()?;
-        Ok(BroadcastJoin { kind, probe_is_left, keys, build, index, key_filters, residual, output, unknown })
+        Ok(BroadcastJoin {
+            kind,
+            probe_is_left,
+            keys,
+            build,
+            index,
+            key_filters,
+            residual,
+            stops_at_a_match,
+            output,
+            unknown,
+        })
     }
 
     /// The filters on the probe side's columns: the join's own, and those of the `later` ones that are on such columns.
@@ -218,6 +233,9 @@ impl BroadcastJoin {
 
     /// Returns which probe rows have a match. For inner and outer joins, the matching pairs also go to `sink`.
     fn pair_up(&self, rows: &RowBatch, buckets: &[u32], sink: Sink<'_>) -> Result<BooleanBuffer> {
+        if let Some(residual) = self.residual.as_ref().filter(|_| self.stops_at_a_match) {
+            return self.search(rows, buckets, residual);
+        }
         let yields_pairs = matches!(self.kind, JoinKind::Inner | JoinKind::Outer);
         let (mut matched, mut next) = (vec![false; if self.residual.is_some() { rows.count } else { 0 }], 0);
         while next < rows.count && (yields_pairs || self.residual.is_some()) {
@@ -234,6 +252,32 @@ impl BroadcastJoin {
             Some(_) => matched.into(),
             None => BooleanBuffer::collect_bool(buckets.len(), |row| is_match(buckets[row])),
         })
+    }
+
+    /// Which probe rows have a match. Each round tests those that have none yet against twice as many partners as the last.
+    fn search(
+        &self,
+        rows: &RowBatch,
+        buckets: &[u32],
+        (condition, read): &(Expression, Columns),
+    ) -> Result<BooleanBuffer> {
+        let partners_of = |row: u32| self.index.rows_in(buckets[row as usize]);
+        let ([mut open, _], mut matched, mut tried) = (first_matches(buckets), vec![false; rows.count], 0);
+        while !open.is_empty() {
+            let step = PAIRS_IN_A_BATCH.min(tried + 1);
+            for some in open.chunks(PAIRS_IN_A_BATCH / step) {
+                let mut pairs = Pairs { probe: Vec::new(), build: Vec::new() };
+                for &row in some {
+                    pairs.build.extend(partners_of(row)[tried..].iter().take(step));
+                    pairs.probe.resize(pairs.build.len(), row);
+                }
+                let passed = condition.passes(&self.gather(rows, &pairs, read)?)?;
+                passed.set_indices().for_each(|pair| matched[pairs.probe[pair] as usize] = true);
+            }
+            tried += step;
+            open.retain(|&row| !matched[row as usize] && partners_of(row).len() > tried);
+        }
+        Ok(matched.into())
     }
 
     /// A batch of the pairs with equal keys, from probe row `next` on, which it advances.

@@ -1,19 +1,20 @@
 //! Sideways information passing: a scan drops the rows whose key a later broadcast join lacks, before it unpacks their
-//! other columns.
+//! other columns. It does not even read a block whose bounds hold none of the join's keys.
 //!
 //! Invariant: only rows that the join would drop are dropped, and the others keep their order.
 
 use std::sync::Arc;
 
-use arrow::array::BooleanBufferBuilder;
+use arrow::array::{Array, ArrayRef, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, ExprSchemable};
-use firstlight_storage::tables::{ScanColumn, Selection};
+use firstlight_model::BlockId;
+use firstlight_storage::tables::{ScanColumn, Selection, Table};
 
 use super::ScanPath;
 use super::cardinality::TableColumn;
-use super::integer_keys::KeySet;
+use super::integer_keys::{KeySet, integers};
 use crate::error::Result;
 use crate::semantics::is_widening;
 
@@ -42,6 +43,17 @@ impl KeyFilter {
         let mut rated = Vec::from_iter(filters.into_iter().map(|filter| (share(&filter), filter)));
         rated.sort_by(|one, other| one.0.total_cmp(&other.0));
         rated.into_iter().filter_map(|(share, filter)| (share <= PASSING_SHARE_MAX).then_some(filter)).collect()
+    }
+
+    /// Whether the bounds of the zone of `block` show that none of its rows passes. `column` is the table's number for the key.
+    pub(super) fn rules_out(&self, table: &Table, column: usize, block: BlockId) -> bool {
+        let (statistics, zone) = (table.zone_statistics(column), table.zones().of(block));
+        let bound = |bounds: &ArrayRef| {
+            let is_known = bounds.data_type() == table.schema().field(column).data_type() && bounds.is_valid(zone);
+            is_known.then(|| integers(&bounds.slice(zone, 1)).ok()?.iter().next()?).flatten()
+        };
+        let bounds = bound(&statistics.min).zip(bound(&statistics.max));
+        bounds.is_some_and(|(least, greatest)| least <= greatest && self.keys.count_in(least..=greatest) == 0)
     }
 
     /// Marks the rows that pass. It need not mark those that are not among the ones that have `passed` so far.

@@ -19,7 +19,7 @@ use super::limits::MAX_BYTES;
 use super::scan_filter::ScanFilter;
 use super::{
     BlockScan, Expression, Grouping, Morsel, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput,
-    Sink, WindowKernels, delegate, keys_of, shared_partition_keys, with_inputs,
+    Sink, WindowKernels, delegate, keys_of, repeats, shared_partition_keys, with_inputs,
 };
 use crate::error::{Error, Result};
 
@@ -41,7 +41,13 @@ type Morsels = Box<dyn Iterator<Item = Morsel<'static>> + Send>;
 
 /// Evaluates `plan`, and returns all its rows, decoded. The node's other threads help, if they are free.
 pub(crate) fn evaluate(plan: &LogicalPlan) -> Result<RowBatch> {
-    Ok(RowBatch::concat(&all_batches(plan)?)?.unwrap_or_else(|| RowBatch::empty(plan.schema())))
+    let batches = all_batches(&without_repeats([plan])?[0])?;
+    Ok(RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(plan.schema())))
+}
+
+/// Evaluates the [`repeats`] in some `plans`, which are all about to be evaluated, and returns what is left of each.
+pub(crate) fn without_repeats<'a>(plans: impl IntoIterator<Item = &'a LogicalPlan>) -> Result<Vec<LogicalPlan>> {
+    repeats::evaluated_once(plans.into_iter().cloned().collect(), evaluate)
 }
 
 fn all_batches(plan: &LogicalPlan) -> Result<Vec<RowBatch>> {
@@ -90,7 +96,7 @@ fn morsels(plan: &LogicalPlan) -> Result<Morsels> {
     };
     let pipeline = Pipeline::feeding(ScanFilter::operators_after(&path), all_columns)?;
     let scan = Arc::new(BlockScan::new(&path, &pipeline.inputs, pipeline.key_filters(Vec::new()))?);
-    let blocks = path.table.reading_ahead(path.blocks_to_read(), &path.columns).map(move |block| -> Morsel<'static> {
+    let blocks = scan.reading_ahead(path.blocks_to_read(), &path.columns).map(move |block| -> Morsel<'static> {
         let scan = scan.clone();
         Box::new(move |sink| scan.read(block, sink))
     });

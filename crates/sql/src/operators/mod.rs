@@ -34,6 +34,7 @@ mod order;
 mod partitioned_join;
 mod pipeline;
 mod pruning;
+mod repeats;
 mod scan_condition;
 pub(crate) mod scan_filter;
 mod scan_path;

@@ -46,8 +46,9 @@ impl Pipeline {
             LogicalPlan::Join(join) => Some((join.clone(), 1 - operator.side)),
             _ => None,
         }));
-        let mut build_sides = budget::in_parallel(joins.into_iter(), |(join, side)| {
-            BuildSide::new(&join, side, local::evaluate([&join.left, &join.right][side])?)
+        let plans = local::without_repeats(joins.iter().map(|(join, side)| [&*join.left, &join.right][*side]))?;
+        let mut build_sides = budget::in_parallel(joins.into_iter().zip(plans), |((join, side), plan)| {
+            BuildSide::new(&join, side, local::evaluate(&plan)?)
         })?;
         let mut steps = Vec::new();
         // Liveness analysis runs backwards, from the consumer to the input.

@@ -16,7 +16,7 @@ use arrow::buffer::BooleanBuffer;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_model::BlockId;
-use firstlight_storage::tables::{ScanBatch, ScanColumn, Selection};
+use firstlight_storage::tables::{Format, ScanBatch, ScanColumn, Selection, Table};
 
 use super::key_filter::KeyFilter;
 use super::scan_condition::{Condition, on_dates};
@@ -28,6 +28,7 @@ pub(crate) struct ScanFilter {
     pub full: BlockFilter,
     /// For each of `full`'s comparisons, how to tell from a block's statistics that every row meets it.
     proofs: Vec<Option<BoundsProof>>,
+    table: Arc<Table>,
     /// The table's column behind each of the scan's.
     table_columns: Vec<usize>,
 }
@@ -75,6 +76,7 @@ impl ScanFilter {
         Ok(ScanFilter {
             full: full.with_columns_from(&path.columns),
             proofs: comparisons.iter().map(|condition| BoundsProof::of(path, condition)).collect(),
+            table: path.table.clone(),
             table_columns: path.columns.clone(),
         })
     }
@@ -83,6 +85,12 @@ impl ScanFilter {
     pub(crate) fn with_key_filters(mut self, filters: Vec<KeyFilter>, path: &ScanPath) -> ScanFilter {
         self.full.key_filters = KeyFilter::selective(filters, path);
         self
+    }
+
+    /// Whether the key filters would drop every row of `block`. A text file is still read, since its bad records are counted.
+    pub(crate) fn lacks_keys(&self, block: BlockId) -> bool {
+        let rules_out = |filter: &KeyFilter| filter.rules_out(&self.table, self.table_columns[filter.column], block);
+        self.table.format() == Format::Parquet && self.full.key_filters.iter().any(rules_out)
     }
 
     pub(crate) fn for_block(&self, block: BlockId) -> BlockFilter {

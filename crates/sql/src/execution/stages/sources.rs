@@ -52,7 +52,7 @@ pub(super) fn open<'a>(
             path.operators.truncate(operators_run(branch));
             let live = chain::inputs(segments, path.columns.len());
             let scan = Arc::new(BlockScan::new(&path, &live, chain::key_filters(segments))?);
-            Box::new(path.table.reading_ahead(blocks, &path.columns).map(move |block| {
+            Box::new(scan.reading_ahead(blocks, &path.columns).map(move |block| {
                 let scan = scan.clone();
                 morsel(move |sink| scan.read(block, sink))
             }))

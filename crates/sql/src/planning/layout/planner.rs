@@ -111,8 +111,10 @@ pub(super) struct Planner {
     pub estimates: bool,
     /// The sampled table's union, if map tasks read several of its branches.
     union_scan: Option<UnionScan>,
-    /// The aggregates off the sampled path that have been planned. A repeated one reads the same stage.
-    aggregates: Vec<(LogicalPlan, Relation)>,
+    /// Whether the stages give only the exact answer, so that what is made of the sampled table can stand for the whole table.
+    pub is_only_exact: bool,
+    /// The aggregates and windows of whole tables that have been planned. A repeated one reads the same shuffle.
+    planned: Vec<(LogicalPlan, Relation)>,
 }
 
 impl Planner {
@@ -125,7 +127,8 @@ impl Planner {
             defers_mapping: false,
             estimates: false,
             union_scan,
-            aggregates: Vec::new(),
+            is_only_exact: false,
+            planned: Vec::new(),
         }
     }
 
@@ -162,8 +165,7 @@ impl Planner {
         if let Some(filtered) = self.top_ranks(plan, sampled)? {
             return Ok(filtered);
         }
-        let may_recur = sampled.is_none() && matches!(plan, LogicalPlan::Aggregate(_));
-        if let Some((_, planned)) = self.aggregates.iter().find(|(earlier, _)| may_recur && earlier == plan) {
+        if let Some((_, planned)) = self.planned.iter().find(|(earlier, _)| sampled.is_none() && earlier == plan) {
             return Ok(planned.clone());
         }
         let inputs = plan.inputs().into_iter().enumerate();
@@ -171,7 +173,9 @@ impl Planner {
         let inputs = inputs.collect::<Result<Vec<Relation>>>()?;
         let node = self.with_small_subqueries(plan.clone())?;
         let planned = self.apply(node, inputs)?;
-        self.aggregates.extend(may_recur.then(|| (plan.clone(), planned.clone())));
+        let is_whole = sampled.is_none() || self.is_only_exact && self.union_scan.is_none();
+        let may_recur = is_whole && matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
+        self.planned.extend(may_recur.then(|| (plan.clone(), planned.clone())));
         Ok(planned)
     }
 

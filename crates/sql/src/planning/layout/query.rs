@@ -26,7 +26,9 @@ pub(crate) fn physical_plan(plan: &LogicalPlan, options: &Options, choices: Choi
     for (paths, union_scan) in scans_to_try(plan, options, choices)? {
         let (path, mut planner) = (&paths[0], planner(union_scan));
         let split = PlanSplit::through_unions(path.clone())?;
-        let final_step = match can_be_reduced(&split, options, choices)? {
+        let is_reduced = can_be_reduced(&split, options, choices)?;
+        planner.is_only_exact = !is_reduced && (options.blocking || choices.has_side_estimates);
+        let final_step = match is_reduced {
             true => planner.reduction(plan, path, &split, choices.has_stages)?,
             false => planner.rows(plan, Some(&path.way()), options)?,
         };
@@ -43,6 +45,9 @@ pub(crate) fn physical_plan(plan: &LogicalPlan, options: &Options, choices: Choi
         let mut physical = planner.ending_in(final_step, paths.into_iter().next());
         if has_side_estimates {
             add_estimates(&mut physical, &split);
+        }
+        if choices.has_side_estimates && matches!(&physical.final_step, FinalStep::Rows(it) if !it.is_estimated) {
+            return physical_plan(plan, options, Choices { has_side_estimates: false, ..choices });
         }
         return Ok(physical);
     }
