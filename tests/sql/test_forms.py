@@ -53,6 +53,13 @@ def test_a_clause_is_duckdbs(judge, sql):
     pivot_of_two="FROM (SELECT depot, late, id FROM scans) PIVOT (count(*), max(id) AS top FOR late IN (0, 1)) p",
     pivot_by_two="FROM (SELECT k, s, x FROM t) PIVOT (arg_max(x, x) FOR (k, s) IN ((1, 'axb'), (3, '9')))",
     pivot_of_nothing="FROM (SELECT k, x FROM t WHERE id > 99) PIVOT (count(x) FOR k IN (1))",
+    pivot_on="PIVOT t ON k IN (1, 2 AS two) USING sum(x) AS total, count(*) AS n GROUP BY s, dt ORDER BY s, dt LIMIT 5",
+    pivot_on_counts="WITH a AS (SELECT k, s FROM t) PIVOT a ON k IN (1, 3)",
+    pivot_on_inside='SELECT max("1") AS most FROM (PIVOT (FROM t WHERE id > 1) ON k IN (1, 3) GROUP BY s) p',
+    unpivot_on="WITH a AS (SELECT id, k, x FROM t) UNPIVOT a ON k, x",
+    unpivot_of_pivot="UNPIVOT (PIVOT t ON k IN (1 AS a, 2 AS b) GROUP BY s) ON a, b AS two INTO NAME kind VALUE n;",
+    other_means="""SELECT k, geomean(id) AS a, weighted_avg(x, id) AS b, yearweek(max(dt)) AS c
+        FROM t GROUP BY ALL""",
     unpivot="FROM t UNPIVOT (amount FOR measure IN (k, x AS other, id))",
     unpivot_nulls="SELECT measure, count(*) n FROM u UNPIVOT INCLUDE NULLS (v FOR measure IN (k, y)) p GROUP BY 1",
     columns="SELECT count(COLUMNS(*)) FROM t",
@@ -107,6 +114,16 @@ def test_unpivot_names_a_column_as_its_table_spells_it(judge, sql):
     judge.check(sql)
 
 
+def test_a_weighted_mean_takes_a_filter_and_a_window(judge):
+    rows = "FROM (VALUES (1, 10, 1), (2, 20, 3), (3, NULL, 5), (4, 99, 1)) v(id, x, w) ORDER BY id"
+    means = judge.ask(f"SELECT wavg(x, w) FILTER (id < 4) OVER (ORDER BY id) AS mean {rows}")
+    assert means == [(10,), (17.5,), (17.5,), (17.5,)]
+
+
+def test_a_table_may_be_called_pivot(judge):
+    assert judge.ask("WITH pivot AS (SELECT 1 AS k) SELECT p.k FROM pivot JOIN pivot p ON p.k IN (1, 2)") == [(1,)]
+
+
 def test_unpivot_keeps_the_capitals_of_a_files_column(judge, tmp_path):
     (tmp_path / "boxes.csv").write_text("NetKg,TARE\n3,1\n")
     judge.cluster.add_table("boxes", tmp_path / "boxes.csv")
@@ -128,7 +145,12 @@ def test_snowflakes_asof_join_keeps_every_row(judge):
     ("sql", "advice"),
     [
         ("PIVOT t ON k USING sum(x)", "list the values"),
-        ("WITH a AS (FROM t) UNPIVOT a ON k, x", "UNPIVOT (value FOR name IN"),
+        ("WITH a AS (FROM t) UNPIVOT a ON (k, x) INTO NAME n VALUE a, b", "UNPIVOT (value FOR name IN"),
+        ("PIVOT t ON k IN (1), s IN ('a') USING sum(x)", "list the values"),
+        ("PIVOT t ON k IN (1) GROUP BY id + 1", "names of columns"),
+        ("SUMMARIZE t", "min(COLUMNS(*))"),
+        ("SELECT * RENAME (k AS j) FROM t", "* EXCLUDE (a), a AS b"),
+        ("SELECT string_agg(s) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t", "list(x) OVER"),
         ("FROM t PIVOT (sum(x) FOR k IN (SELECT k FROM u))", "list the values"),
         ("SELECT id FROM t ORDER BY k FETCH FIRST 1 ROW WITH TIES", "QUALIFY rank()"),
         ("FROM t ASOF JOIN u ON t.k = u.k", "one of >=, >, <= and <"),

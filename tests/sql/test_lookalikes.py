@@ -39,7 +39,6 @@ def test_distinct_rows_are_sorted_by_a_selected_expression(judge, sql):
     beside_a_struct="""SELECT id FROM (SELECT id, k, {'k': k} AS pair FROM u) z
         WHERE EXISTS (SELECT 1 FROM (SELECT k + 1 AS z FROM t) q WHERE q.z = z.k)""",
     joined="SELECT t.id, y.id FROM t LEFT JOIN u y ON t.k = y.k AND y.id = (SELECT max(id) FROM u WHERE k = y.k)",
-    struct_of_other_members="SELECT id, (SELECT count(*) FROM (SELECT {'j': k} AS z FROM t) q WHERE z.j = z.k) FROM u z",
     member_and_column="""SELECT id, (SELECT max(z.k) FROM (SELECT {'k': id + 50} AS z FROM t) q),
         (SELECT count(*) FROM (SELECT k AS z FROM t) q WHERE z = z.k) FROM u z""",
     through_an_alias="SELECT id, k + 1 AS next FROM u s WHERE EXISTS (SELECT 1 FROM t WHERE t.k = next)",
@@ -52,3 +51,14 @@ def test_an_outer_table_may_have_the_name_of_a_subquery_s_column(judge, sql):
 
 def test_a_subquery_s_struct_wins_over_an_outer_table_of_its_name(judge):
     judge.check("SELECT id, (SELECT max(z.k) FROM (SELECT {'k': id + 50} AS z FROM t) q) FROM u z")
+
+
+@cases(
+    star="SELECT * FROM (SELECT k, x FROM t) JOIN a USING (k) LEFT JOIN b USING (k) JOIN c USING (k)",
+    key="SELECT k, p, q, r FROM t JOIN a USING (k) JOIN b USING (k) LEFT JOIN c USING (k) WHERE k > 1",
+    full="SELECT * FROM b JOIN c USING (k) JOIN (SELECT k FROM u) USING (k) FULL JOIN a USING (k)",
+    two_keys="SELECT t.id, k FROM t JOIN a USING (k) JOIN b USING (k) JOIN t e USING (k, x) ANTI JOIN c USING (k)",
+)
+def test_any_number_of_joins_may_use_one_column(judge, sql):
+    judge.check(f"""WITH a AS (SELECT k, count(*) AS p FROM t GROUP BY k), b AS (SELECT k, id AS q FROM u),
+        c AS (SELECT k, id AS r FROM t WHERE k < 2) {sql}""")

@@ -121,6 +121,14 @@ fn cause(error: &DataFusionError) -> String {
         DataFusionError::NotImplemented(what) if ["Span(", "Ident {"].iter().any(|it| what.contains(it)) => {
             "Not supported: this form of expression. See docs/sql.md for what runs".to_owned()
         }
+        DataFusionError::NotImplemented(what)
+            if let Some((_, call)) = what.split_once("`retract_batch` is not implemented: ") =>
+        {
+            let name = call.split('(').next().unwrap_or(call);
+            format!(
+                "Not supported: {name}() over a frame whose start moves. Start it at UNBOUNDED PRECEDING, or apply a list function to list(x) OVER (...)"
+            )
+        }
         DataFusionError::NotImplemented(what) => format!("Not supported: {what}"),
         root => {
             let message = root.message();

@@ -25,6 +25,8 @@ PLANNING = {
         SELECT id FROM <few> k WHERE <not> EXISTS (SELECT 1 FROM <few> b WHERE <n:b> = <n:k>);
         SELECT m.id, (SELECT count(*) FROM <bare> WHERE <word> <order> <n:m>) AS n FROM <few> m;
         SELECT s.id, s.k FROM <table> s WHERE s.k <not> IN (SELECT k FROM v WHERE m <order> <n:s>);
+        SELECT x.id, x.m + 1 AS y FROM <few> x
+            WHERE <not> EXISTS (SELECT 1 FROM (SELECT k + 1 AS x FROM <few> b) q WHERE x = <n:x> AND x <order> y);
         2* SELECT count(*) FILTER (<any test>) AS x, count(*) FILTER (<any test>) AS y FROM <few> a;
         2* SELECT k, sum(m + (<free total>)) AS x, sum(m + (<free total>)) AS y FROM <few> a GROUP BY k;
         SELECT sum((<any test>)::INTEGER) AS x FROM <few> a HAVING sum((<any test>)::INTEGER) <order> <digit>;
@@ -40,6 +42,12 @@ PLANNING = {
         SELECT k, j, n, sum(n) OVER (PARTITION BY k) AS x FROM (<groups>) q;
         SELECT k, j, n FROM (<groups>) q QUALIFY rank() OVER (PARTITION BY j ORDER BY n, k) <= 2;
         SELECT q.k, j, n, count(*) OVER (PARTITION BY b.m) AS x FROM (<groups>) q <join> v b ON q.k = b.k;
+        3* WITH c AS (SELECT k, j, n, rank() OVER (PARTITION BY k ORDER BY j) AS x FROM (<groups>) q)
+            SELECT a.k, a.j, a.n, b.n AS y, e.n AS z FROM c a <join> c b ON a.k = b.k AND a.x = b.x + 1
+            <join> c e ON a.k = e.k AND a.x = e.x - 1;
+        2* WITH c AS (<groups>) SELECT k, j, sum(n) OVER (PARTITION BY k) AS x FROM c a
+            WHERE <not> EXISTS (SELECT 1 FROM c b WHERE b.k = a.k AND b.n <order> a.n)
+            <connective> n <order> (SELECT max(n) FROM c);
         2* SELECT k, m, grouping(k) AS x, <aggregate> AS y, <measure> AS n FROM t a GROUP BY <sets of keys>;
         SELECT b.s, a.k, <aggregate> AS y FROM t a LEFT JOIN v b ON a.k = b.id GROUP BY CUBE (b.s, a.k)""",
     "sets of keys": "ROLLUP (k, m); CUBE (m, k); GROUPING SETS ((k), (m), (k), ())",

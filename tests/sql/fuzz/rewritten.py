@@ -38,6 +38,7 @@ REWRITTEN = {
             ON <asof keys> <asof order> <where:ab>;
         FROM (SELECT <key> AS x, k, <int> AS y FROM <table> a <where>)
             PIVOT (sum(y) AS s, count(*) AS n FOR k IN (0, 2));
+        PIVOT (SELECT id, k, p, <int> AS y FROM <table> a) ON k IN (0 AS a, 2 AS b) USING max(y) GROUP BY p;
         FROM (SELECT id, <int> AS x, <int> AS y FROM <table> a) UNPIVOT <nulls> (amount FOR measure IN (x, y));
         SELECT i, <exact> AS x FROM <table> a, range(<small>, 3) r(i) WHERE <int> > i GROUP BY i;
         SELECT id, item FROM <table> a, unnest([<int>, a.k]) l(item) <where>;

@@ -87,7 +87,7 @@ def run_seed(
             yield Outcome(sql=sql, options=options, **max(verdicts, key=lambda it: VERDICTS.index(it["verdict"])))
             continue
         if write_query:
-            sql = write_query(rng)
+            sql, options = write_query(rng), options | {"blocking": rng.random() < 0.2}
         elif rewritten or skips:
             sql, options = expand(rng, "skipping" if skips else "rewritten"), options | {"time_zone": zone}
         elif rng.random() < 0.3:

@@ -180,7 +180,7 @@ pub(super) fn without_padded_fraction(time: &str) -> &str {
     if time.contains('.') { time.trim_end_matches('0') } else { time }
 }
 
-fn is_instant(data_type: &DataType) -> bool {
+pub(super) fn is_instant(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(_, Some(_)))
 }
 

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchemaRef, FunctionalDependencies, Result};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 /// The rules that read dependencies.
 pub(super) const READERS: [&str; 4] =
@@ -27,7 +26,7 @@ pub(super) fn forget_all(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Removes the dependencies of a node's inputs.
-fn forget_in_inputs(node: LogicalPlan) -> Result<LogicalPlan> {
+pub(super) fn forget_in_inputs(node: LogicalPlan) -> Result<LogicalPlan> {
     let forgotten = node.map_children(|mut input| match own_schema(&mut input) {
         Some(schema) => forget(schema).map(|()| Transformed::no(input)),
         None => forget_in_inputs(input).map(Transformed::no),
@@ -54,25 +53,5 @@ fn own_schema(node: &mut LogicalPlan) -> Option<&mut DFSchemaRef> {
         LogicalPlan::Unnest(node) => Some(&mut node.schema),
         LogicalPlan::EmptyRelation(node) => Some(&mut node.schema),
         _ => None,
-    }
-}
-
-/// One of the [`READERS`], shown no dependencies.
-#[derive(Debug)]
-pub(super) struct WithoutDependencies(pub Arc<dyn OptimizerRule + Send + Sync>);
-
-impl OptimizerRule for WithoutDependencies {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
-    }
-
-    fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        // A rule with no order is called once, and walks the whole plan itself.
-        let node = if self.apply_order().is_some() { forget_in_inputs(node)? } else { forget_all(node)? };
-        self.0.rewrite(node, config)
     }
 }

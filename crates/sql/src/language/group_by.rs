@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
 
 use super::rows::is_row;
+use super::snippets::{expr_of, without_brackets};
 use super::walk::{visit_expressions, visit_expressions_mut};
 use super::{catalog, snippets};
 use crate::error::{Error, Result};
@@ -34,10 +35,7 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
 
 /// Takes the brackets off a key that is an ordinal, which DataFusion would otherwise take for a constant.
 pub(super) fn unbracket(key: &mut Expr) {
-    let mut bare = &*key;
-    while let Expr::Nested(inner) = bare {
-        bare = inner;
-    }
+    let bare = without_brackets(key);
     if matches!(bare, Expr::Value(literal) if matches!(literal.value, Value::Number(..))) {
         *key = bare.clone();
     }
@@ -61,11 +59,7 @@ fn flatten(key: Expr) -> Vec<Expr> {
 }
 
 fn column_at<'a>(projection: &'a [SelectItem], ordinal: &str) -> Option<&'a Expr> {
-    let columns = projection.iter().map_while(|item| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-        _ => None,
-    });
-    columns.into_iter().nth(ordinal.parse::<usize>().ok()?.checked_sub(1)?)
+    projection.iter().map_while(expr_of).nth(ordinal.parse::<usize>().ok()?.checked_sub(1)?)
 }
 
 fn has_only_aggregates_and_constants(projection: &[SelectItem]) -> bool {

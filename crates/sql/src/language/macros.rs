@@ -36,6 +36,7 @@ fn definition(name: &str, arguments: &[&Expr], has_zone: bool) -> Option<String>
             return Some(format!("(\"{BARE_UNIT}\"($1, {}))", date_diff(&unit.value, has_zone)?));
         }
         ("isoyear" | "millisecond" | "microsecond", [_]) => return Some(format!("date_part('{name}', $1)")),
+        ("yearweek", [_]) => "date_part('isoyear', $1) * 100 + date_part('week', $1)",
         ("weekofyear", [_]) => "date_part('week', $1)",
         ("day_of_week", [_]) => "date_part('isodow', $1)",
         ("len" | "size", [_]) => "length($1)",

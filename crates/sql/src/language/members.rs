@@ -1,6 +1,6 @@
 //! Finds a struct's member by its name in any case, as a column is found. Names after a dot arrive in lower case.
 //!
-//! In a subquery, `depot.id` is a member if the column `depot` has one of that name, and otherwise a column of the outer table
+//! In a subquery, `depot.id` is a member if the column `depot` has members, and otherwise a column of the outer table
 //! `depot`. The binder knows no types, so it writes [both meanings](member_or_outer_column), and one is picked here.
 
 use arrow::datatypes::{DataType, Field, FieldRef};
@@ -41,7 +41,8 @@ impl ExprPlanner for Members {
         let holder = both.left.get_type(schema).ok();
         let found = holder.as_ref().and_then(|holder| member(holder, name));
         let inner = get_field(both.left, found.map_or(name, |it| it.name()));
-        Ok(PlannerResult::Planned(if inner.get_type(schema).is_ok() { inner } else { both.right }))
+        let has_members = matches!(holder, Some(DataType::Struct(_))) || inner.get_type(schema).is_ok();
+        Ok(PlannerResult::Planned(if has_members { inner } else { both.right }))
     }
 
     fn plan_compound_identifier(

@@ -8,31 +8,17 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use super::conversion::own_cast;
 use super::time_spellings::Offset;
 use crate::semantics::rewrite::rewrite_expressions;
 
-#[derive(Debug)]
-pub(super) struct KeepNarrowingCasts;
-
-impl OptimizerRule for KeepNarrowingCasts {
-    fn name(&self) -> &str {
-        "keep_narrowing_casts"
+pub(super) fn keep_casts(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let casts_to_decimal = |part: &Expr| Ok(matches!(part, Expr::Cast(it) if it.field.data_type().is_decimal()));
+    if !node.expressions().iter().any(|expr| expr.exists(casts_to_decimal).unwrap_or(false)) {
+        return Ok(Transformed::no(node));
     }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(&self, node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let casts_to_decimal = |part: &Expr| Ok(matches!(part, Expr::Cast(it) if it.field.data_type().is_decimal()));
-        if !node.expressions().iter().any(|expr| expr.exists(casts_to_decimal).unwrap_or(false)) {
-            return Ok(Transformed::no(node));
-        }
-        rewrite_expressions(node, keep_in_comparison).map(Transformed::yes)
-    }
+    rewrite_expressions(node, keep_in_comparison).map(Transformed::yes)
 }
 
 fn keep_in_comparison(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {

@@ -1,6 +1,7 @@
 //! DataFusion's optimiser, without the rules that only suit its own executor, and with some kept from the nodes at which
 //! they would change the answer.
 
+use std::fmt;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -8,42 +9,96 @@ use datafusion::common::{NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, Operator, SkipType, Sort};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
-use super::WINDOWED;
-use super::dependencies::{READERS, WithoutDependencies};
-use super::narrowing::KeepNarrowingCasts;
-use super::overflow::RefuseOverflow;
+use super::{WINDOWED, dependencies, narrowing, overflow};
 use crate::semantics::CatalogTable;
 
 const UNWANTED: [&str; 3] =
     ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
 
+type AnyRule = Arc<dyn OptimizerRule + Send + Sync>;
+type Rewritten = Result<Transformed<LogicalPlan>>;
+
 pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
-    let rules = Optimizer::new().rules.into_iter().filter(|rule| !UNWANTED.contains(&rule.name()));
-    let rules =
-        rules.map(|rule| if READERS.contains(&rule.name()) { Arc::new(WithoutDependencies(rule)) } else { rule });
-    let guarded = rules.map(|rule| match rule.name() {
-        "push_down_filter" => Arc::new(Except {
-            rule,
-            at: |it| filters_a_total(it) || filters_groups_of_windows(it) || sees_a_key_s_sign(it),
-        }) as Arc<dyn OptimizerRule + Send + Sync>,
-        // Under `max` of a joined column, the windows would become the inner side of a semi-join.
-        "eliminate_join" => Arc::new(Except { rule, at: reads_windows }),
-        "eliminate_filter" => Arc::new(Except { rule, at: rejects_all_of_windows }),
-        "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),
-        "push_down_limit" => Arc::new(StopAtSorts(rule)),
-        "decorrelate_lateral_join" => Arc::new(RemoveSubqueryNodes),
-        _ => rule,
-    });
-    let mut rules = Vec::new();
-    for rule in guarded {
-        if rule.name() == "simplify_expressions" {
-            rules.push(Arc::new(RefuseOverflow) as Arc<dyn OptimizerRule + Send + Sync>);
-            rules.push(Arc::new(KeepNarrowingCasts));
+    let wanted = Optimizer::new().rules.into_iter().filter(|rule| !UNWANTED.contains(&rule.name()));
+    let guarded = wanted.map(without_dependencies).flat_map(|rule| match rule.name() {
+        "push_down_filter" => {
+            vec![except(rule, |it| filters_a_total(it) || filters_groups_of_windows(it) || sees_a_key_s_sign(it))]
         }
-        rules.push(rule);
-    }
-    Optimizer::with_rules(rules)
+        // Under `max` of a joined column, the windows would become the inner side of a semi-join.
+        "eliminate_join" => vec![except(rule, reads_windows)],
+        "eliminate_filter" => vec![except(rule, rejects_all_of_windows)],
+        "extract_equijoin_predicate" => vec![except(rule, matches_nulls)],
+        "push_down_limit" => vec![around(rule, stop_at_sorts)],
+        "decorrelate_lateral_join" => vec![bottom_up("remove_subquery_nodes", |node, _| remove_subquery_nodes(node))],
+        "simplify_expressions" => vec![
+            bottom_up("refuse_overflow", |node, config| {
+                overflow::refuse(&node, config).map(|()| Transformed::no(node))
+            }),
+            bottom_up("keep_narrowing_casts", |node, _| narrowing::keep_casts(node)),
+            rule,
+        ],
+        _ => vec![rule],
+    });
+    Optimizer::with_rules(guarded.collect())
 });
+
+/// A function, as a rule of the optimiser.
+struct Rule<F> {
+    name: String,
+    order: Option<ApplyOrder>,
+    rewrite: F,
+}
+
+impl<F: Fn(LogicalPlan, &dyn OptimizerConfig) -> Rewritten> OptimizerRule for Rule<F> {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.order
+    }
+
+    fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Rewritten {
+        (self.rewrite)(node, config)
+    }
+}
+
+impl<F> fmt::Debug for Rule<F> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.name)
+    }
+}
+
+fn bottom_up(name: &str, rewrite: fn(LogicalPlan, &dyn OptimizerConfig) -> Rewritten) -> AnyRule {
+    Arc::new(Rule { name: name.to_owned(), order: Some(ApplyOrder::BottomUp), rewrite })
+}
+
+/// A rule in the place of `rule`, which `rewrite` may call.
+fn around(
+    rule: AnyRule,
+    rewrite: impl Fn(&AnyRule, LogicalPlan, &dyn OptimizerConfig) -> Rewritten + Send + Sync + 'static,
+) -> AnyRule {
+    let (name, order) = (rule.name().to_owned(), rule.apply_order());
+    Arc::new(Rule { name, order, rewrite: move |node, config: &dyn OptimizerConfig| rewrite(&rule, node, config) })
+}
+
+/// `rule`, but that it leaves some nodes alone.
+fn except(rule: AnyRule, at: fn(&LogicalPlan) -> bool) -> AnyRule {
+    around(
+        rule,
+        move |rule, node, config| if at(&node) { Ok(Transformed::no(node)) } else { rule.rewrite(node, config) },
+    )
+}
+
+/// `rule`, shown no [`dependencies`] if it reads them.
+fn without_dependencies(rule: AnyRule) -> AnyRule {
+    if !dependencies::READERS.contains(&rule.name()) {
+        return rule;
+    }
+    // A rule with no order is called once, and walks the whole plan itself.
+    let forget = if rule.apply_order().is_some() { dependencies::forget_in_inputs } else { dependencies::forget_all };
+    around(rule, move |rule, node, config| rule.rewrite(forget(node)?, config))
+}
 
 /// A condition that reads no column would be pushed below the total, which has a row even when it has no input.
 fn filters_a_total(node: &LogicalPlan) -> bool {
@@ -103,78 +158,31 @@ fn matches_nulls(node: &LogicalPlan) -> bool {
     matches!(node, LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull)
 }
 
-/// A rule that leaves some nodes alone.
-#[derive(Debug)]
-struct Except {
-    rule: Arc<dyn OptimizerRule + Send + Sync>,
-    at: fn(&LogicalPlan) -> bool,
-}
-
-impl OptimizerRule for Except {
-    fn name(&self) -> &str {
-        self.rule.name()
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.rule.apply_order()
-    }
-
-    fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        if (self.at)(&node) { Ok(Transformed::no(node)) } else { self.rule.rewrite(node, config) }
-    }
-}
-
 /// Pushes a limit into a sort, and no further. DataFusion would also choose the first rows below an outer join, where
 /// ties are broken in another order, so that pages would overlap.
-#[derive(Debug)]
-struct StopAtSorts(Arc<dyn OptimizerRule + Send + Sync>);
-
-impl OptimizerRule for StopAtSorts {
-    fn name(&self) -> &str {
-        self.0.name()
+fn stop_at_sorts(rule: &AnyRule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Rewritten {
+    let (mut below, mut fetches) = (&node, Vec::new());
+    while let LogicalPlan::Limit(limit) = below
+        && let (SkipType::Literal(0), FetchType::Literal(fetch)) = (limit.get_skip_type()?, limit.get_fetch_type()?)
+    {
+        fetches.extend(fetch);
+        below = &limit.input;
     }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
-    }
-
-    fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let (mut below, mut fetches) = (&node, Vec::new());
-        while let LogicalPlan::Limit(limit) = below
-            && let (SkipType::Literal(0), FetchType::Literal(fetch)) = (limit.get_skip_type()?, limit.get_fetch_type()?)
-        {
-            fetches.extend(fetch);
-            below = &limit.input;
+    match below {
+        LogicalPlan::Sort(_) if fetches.is_empty() => Ok(Transformed::no(node)),
+        LogicalPlan::Sort(sort) => {
+            let fetch = fetches.into_iter().chain(sort.fetch).min();
+            Ok(Transformed::yes(LogicalPlan::Sort(Sort { fetch, ..sort.clone() })))
         }
-        match below {
-            LogicalPlan::Sort(_) if fetches.is_empty() => Ok(Transformed::no(node)),
-            LogicalPlan::Sort(sort) => {
-                let fetch = fetches.into_iter().chain(sort.fetch).min();
-                Ok(Transformed::yes(LogicalPlan::Sort(Sort { fetch, ..sort.clone() })))
-            }
-            _ => self.0.rewrite(node, config),
-        }
+        _ => rule.rewrite(node, config),
     }
 }
 
 /// Removes the nodes that [`correlation`](super::correlation) put up to keep DataFusion's decorrelation out. It has the
 /// place of the last rule that decorrelates, which is for `LATERAL` and would find nothing to do.
-#[derive(Debug)]
-struct RemoveSubqueryNodes;
-
-impl OptimizerRule for RemoveSubqueryNodes {
-    fn name(&self) -> &str {
-        "remove_subquery_nodes"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(&self, node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        node.map_children(|input| match input {
-            LogicalPlan::Subquery(inner) => Ok(Transformed::yes(Arc::unwrap_or_clone(inner.subquery))),
-            other => Ok(Transformed::no(other)),
-        })
-    }
+fn remove_subquery_nodes(node: LogicalPlan) -> Rewritten {
+    node.map_children(|input| match input {
+        LogicalPlan::Subquery(inner) => Ok(Transformed::yes(Arc::unwrap_or_clone(inner.subquery))),
+        other => Ok(Transformed::no(other)),
+    })
 }

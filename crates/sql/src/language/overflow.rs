@@ -4,43 +4,28 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, LogicalPlan, Operator, binary_expr, cast, lit};
+use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use firstlight_compute::budget::check_or_unwind;
 
 use crate::operators::{Expression, RowBatch};
 
-#[derive(Debug)]
-pub(super) struct RefuseOverflow;
-
-impl OptimizerRule for RefuseOverflow {
-    fn name(&self) -> &str {
-        "refuse_overflow"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let simplifier = std::cell::LazyCell::new(|| {
-            let context = SimplifyContext::builder().with_schema(Arc::new(merge_schema(&node.inputs())));
-            let context = context.with_query_execution_start_time(config.query_execution_start_time());
-            ExprSimplifier::new(context.with_config_options(config.options()).build())
-        });
-        let simplify = |expr: Expr| {
-            check_or_unwind();
-            simplifier.simplify(expr).ok().filter(|simple| matches!(simple, Expr::Literal(..)))
-        };
-        node.apply_expressions(|expr| check(expr, &simplify))?;
-        drop(simplifier);
-        Ok(Transformed::no(node))
-    }
+pub(super) fn refuse(node: &LogicalPlan, config: &dyn OptimizerConfig) -> Result<()> {
+    let simplifier = std::cell::LazyCell::new(|| {
+        let context = SimplifyContext::builder().with_schema(Arc::new(merge_schema(&node.inputs())));
+        let context = context.with_query_execution_start_time(config.query_execution_start_time());
+        ExprSimplifier::new(context.with_config_options(config.options()).build())
+    });
+    let simplify = |expr: Expr| {
+        check_or_unwind();
+        simplifier.simplify(expr).ok().filter(|simple| matches!(simple, Expr::Literal(..)))
+    };
+    node.apply_expressions(|expr| check(expr, &simplify)).map(drop)
 }
 
 /// Gives the literal to which the simplifier reduces an expression, if it does.

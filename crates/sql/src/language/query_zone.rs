@@ -21,6 +21,7 @@ use datafusion::logical_expr::{
 use firstlight_model::TimeZone;
 
 use super::casts::item_of;
+use super::conversion::is_instant;
 use super::formats;
 use super::kernel::kernel;
 use super::nanoseconds::COUNTED;
@@ -216,10 +217,6 @@ impl Localizer {
     fn refuse<T>(&self, what: &str, advice: &str) -> Result<T> {
         plan_err!("Not supported in the time zone {}: {what}. {advice}", self.name)
     }
-}
-
-fn is_instant(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Timestamp(_, Some(_)))
 }
 
 /// Whether a cast converts between an instant and a local time, a date or text, at any depth of lists and structs.

@@ -7,14 +7,15 @@ use std::ops::ControlFlow;
 
 use datafusion::common::{Column, TableReference};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value,
-    Visit, Visitor, VisitorMut,
+    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Value, Visit,
+    VisitorMut,
 };
-use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::lookalikes::outline;
-use super::walk::{visit_expressions, walk, walk_mut};
-use super::{catalog, parser, snippets, using};
+use super::snippets::{expr_of, without_brackets};
+use super::walk::{find_own_expression, visit_expressions, walk_mut};
+use super::{catalog, snippets, using};
+use crate::error::Result;
 
 /// The prefix of the columns that only hold a sort's keys. The query's own names are in lower case.
 const SORT_KEY: &str = "SORT_KEY";
@@ -61,22 +62,15 @@ pub(super) fn prefer_columns(select: &mut Select, order: Option<&mut OrderBy>, c
 
 /// Wraps a query in one that leaves out the columns that it gained from [`prefer_columns`], and takes them out of
 /// its `columns`.
-pub(super) fn hide_keys(query: &mut Query, columns: &mut Vec<Column>) {
-    let SetExpr::Select(select) = &*query.body else { return };
+pub(super) fn hide_keys(query: &mut Query, columns: &mut Vec<Column>) -> Result<()> {
+    let SetExpr::Select(select) = &*query.body else { return Ok(()) };
     let keys = Vec::from_iter(aliases_of(select).filter(|it| it.starts_with(SORT_KEY)).map(|it| format!("\"{it}\"")));
     if keys.is_empty() {
-        return;
+        return Ok(());
     }
-    let text = format!("SELECT * EXCLUDE ({}) FROM (SELECT 1) AS \"SORTED\"", keys.join(", "));
-    if let Ok(mut outer) = parser::parse_query(&DuckDbDialect, &text)
-        && let SetExpr::Select(select) = &mut *outer.body
-        && let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation
-    {
-        std::mem::swap(&mut **subquery, query);
-        *query = *outer;
-        columns.retain(|column| !column.name.starts_with(SORT_KEY));
-        columns.iter_mut().for_each(|column| column.relation = Some(TableReference::bare("SORTED")));
-    }
+    columns.retain(|column| !column.name.starts_with(SORT_KEY));
+    columns.iter_mut().for_each(|column| column.relation = Some(TableReference::bare("SORTED")));
+    snippets::enclose(query, &format!("SELECT * EXCLUDE ({}) FROM (SELECT 1) AS \"SORTED\"", keys.join(", ")))
 }
 
 /// Offers `replace` each use of an alias at which a column of that name could be read. Returns the keys that it changed,
@@ -96,7 +90,7 @@ fn changed_keys(
     let mut changed = Vec::new();
     for (place, key) in keys.iter().map(|key| &key.expr).enumerate() {
         let mut rewritten = key.clone();
-        if !matches!(bare(key), Expr::Identifier(_)) && (!is_distinct || is_shown(&(uses.spell)(key))) {
+        if !matches!(without_brackets(key), Expr::Identifier(_)) && (!is_distinct || is_shown(&(uses.spell)(key))) {
             let _ = walk_mut(&mut rewritten, &mut uses);
         }
         let is_namesake = |part: &Expr| matches!(part, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
@@ -106,8 +100,8 @@ fn changed_keys(
         let is_subquery =
             |part: &Expr| matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
         let must_move = is_qualified || uses.keys.is_none() && has_part(key, is_subquery) && has_part(key, is_alias);
-        let must_move =
-            must_move || !is_alias(bare(key)) && uses.keys.iter().any(|it| may_be_mistaken(key, select, it));
+        let must_move = must_move
+            || !is_alias(without_brackets(key)) && uses.keys.iter().any(|it| may_be_mistaken(key, select, it));
         if rewritten != *key || must_move && !is_distinct && !is_shown(key) {
             changed.push((place, rewritten));
         }
@@ -123,13 +117,13 @@ fn may_be_mistaken(sort_key: &Expr, select: &Select, keys: &[Expr]) -> bool {
         let SelectItem::ExprWithAlias { expr, alias } = item else { return false };
         is_computed(expr)
             && (is_key(expr) || is_key(&Expr::Identifier(alias.clone())))
-            && has_part(expr, |part| bare(part) != bare(expr) && is_key(part))
+            && has_part(expr, |part| without_brackets(part) != without_brackets(expr) && is_key(part))
             && outline(sort_key).contains(&outline(expr))
     })
 }
 
 fn is_computed(expr: &Expr) -> bool {
-    !matches!(bare(expr), Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
+    !matches!(without_brackets(expr), Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
 }
 
 fn aliases_of(select: &Select) -> impl Iterator<Item = &String> {
@@ -204,20 +198,9 @@ impl VisitorMut for Uses<'_> {
     }
 }
 
-fn expr_of(item: &SelectItem) -> Option<&Expr> {
-    match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-        _ => None,
-    }
-}
-
-fn bare(expr: &Expr) -> &Expr {
-    if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
-}
-
 /// Whether two expressions are the same, or name one column with and without its table.
 fn alike(left: &Expr, right: &Expr) -> bool {
-    match (bare(left), bare(right)) {
+    match (without_brackets(left), without_brackets(right)) {
         (Expr::CompoundIdentifier(path), Expr::Identifier(name)) => {
             path.last().is_some_and(|it| it.value == name.value)
         }
@@ -231,27 +214,7 @@ fn is_aggregate(expr: &Expr) -> bool {
 
 /// A subquery's aggregates are its own, and do not count.
 fn has_aggregate(syntax: &impl Visit) -> bool {
-    struct Search {
-        subqueries: usize,
-    }
-    impl Visitor for Search {
-        type Break = ();
-
-        fn pre_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
-            self.subqueries += 1;
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
-            self.subqueries -= 1;
-            ControlFlow::Continue(())
-        }
-
-        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-            if self.subqueries == 0 && is_aggregate(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        }
-    }
-    walk(syntax, &mut Search { subqueries: 0 }).is_break()
+    find_own_expression(syntax, |expr| is_aggregate(expr).then_some(())).is_some()
 }
 
 fn has_part(syntax: &impl Visit, is_wanted: impl Fn(&Expr) -> bool) -> bool {

@@ -6,10 +6,9 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Query, SetExpr, TableFactor, Visitor, VisitorMut};
-use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::ast::{Expr, Query, Visitor, VisitorMut};
 
-use super::parser;
+use super::snippets;
 use super::walk::{visit_expressions, walk, walk_mut};
 use crate::error::{Error, Result};
 
@@ -51,14 +50,6 @@ impl VisitorMut for SortedBy {
         let Expr::Subquery(subquery) = expr else { return ControlFlow::Continue(()) };
         let Some(number) = self.numbers.get(&subquery.to_string()) else { return ControlFlow::Continue(()) };
         let text = format!("SELECT * FROM (SELECT 1) AS \"RENAMED\" (\"SUBQUERY{number}\")");
-        let mut outer =
-            parser::parse_query(&DuckDbDialect, &text).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
-        if let SetExpr::Select(select) = &mut *outer.body
-            && let TableFactor::Derived { subquery: inner, .. } = &mut select.from[0].relation
-        {
-            std::mem::swap(inner, subquery);
-            *subquery = outer;
-        }
-        ControlFlow::Continue(())
+        snippets::enclose(subquery, &text).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 }

@@ -266,11 +266,7 @@ fn wrap_written_decimals(body: &mut SetExpr) -> Result<()> {
         }
         SetExpr::Values(values) => {
             for cell in values.rows.iter_mut().flat_map(|row| &mut row.content) {
-                let mut bare = &*cell;
-                while let Expr::Nested(inner) = bare {
-                    bare = inner;
-                }
-                if let Expr::Cast { data_type, .. } = bare
+                if let Expr::Cast { data_type, .. } = snippets::without_brackets(cell)
                     && ["DEC", "NUMERIC", "HUGEINT", "STRUCT"]
                         .iter()
                         .any(|name| data_type.to_string().starts_with(name))

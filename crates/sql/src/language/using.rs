@@ -215,6 +215,42 @@ pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
     select.projection = std::mem::take(&mut select.projection).into_iter().flat_map(expand).collect();
 }
 
+/// Writes a `USING` as an `ON` if two earlier joins have merged one of its columns, which DataFusion would find ambiguous.
+/// Each `*` must have been [expanded](expand_stars) by now.
+pub(super) fn spell_out_long_chains(select: &mut Select, columns: &[Column]) -> Result<()> {
+    let copies = merged_copies(select, columns);
+    for tables in select.from.iter_mut().filter(|_| columns.iter().all(|column| column.relation.is_some())) {
+        let mut left = tables_in(&tables.relation);
+        for join in &mut tables.joins {
+            let namesakes = |name: &ObjectName| {
+                let name = snippets::last_part(name);
+                Vec::from_iter(columns.iter().filter(|it| it.name == name && left.contains(&table_of(it))))
+            };
+            let own = |name| {
+                <[_; 1]>::try_from(Vec::from_iter(namesakes(name).into_iter().filter(|it| !copies.contains(it)))).ok()
+            };
+            use JoinOperator::{FullOuter, Inner, Join, Left, LeftAnti, LeftOuter, LeftSemi, Right, RightOuter};
+            if let Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on)
+            | LeftSemi(on) | LeftAnti(on) = &mut join.join_operator
+                && let (JoinConstraint::Using(names), Some(right)) = (&*on, name_of(&join.relation))
+                && names.iter().any(|name| namesakes(name).len() > 2)
+                && let Some(keys) = names.iter().map(own).collect::<Option<Vec<_>>>()
+            {
+                let of = |table: &str, key: &Column| {
+                    Expr::CompoundIdentifier([table, &key.name].map(|it| Ident::with_quote('"', it)).into())
+                };
+                let sides =
+                    Vec::from_iter(keys.iter().flat_map(|[key]| [of(&table_of(key), key), of(&right.value, key)]));
+                let text = Vec::from_iter((1..=keys.len()).map(|key| format!("${} = ${}", 2 * key - 1, 2 * key)))
+                    .join(" AND ");
+                *on = JoinConstraint::On(snippets::substitute(snippets::parse(&text)?, &Vec::from_iter(&sides)));
+            }
+            left.extend(tables_in(&join.relation));
+        }
+    }
+    Ok(())
+}
+
 /// Those of the `columns` of a `SELECT`'s `FROM` that are the right-hand copies of merged columns.
 pub(super) fn merged_copies<'a>(select: &Select, columns: &'a [Column]) -> Vec<&'a Column> {
     let joins = Vec::from_iter(select.from.iter().flat_map(merging_joins));

@@ -44,10 +44,33 @@ pub fn visit_own_expressions_mut(syntax: &mut impl VisitMut, visit: impl FnMut(&
     let _ = walk_mut(syntax, &mut OwnExpressions { visit, depth: 0 });
 }
 
+/// The first thing that `find` gives for an expression of `syntax` that is not in a subquery, parents first.
+pub fn find_own_expression<T>(syntax: &impl Visit, find: impl FnMut(&Expr) -> Option<T>) -> Option<T> {
+    walk(syntax, &mut OwnExpressions { visit: find, depth: 0 }).break_value()
+}
+
 struct OwnExpressions<F> {
     visit: F,
     /// How many subqueries down the walk is.
     depth: usize,
+}
+
+impl<T, F: FnMut(&Expr) -> Option<T>> Visitor for OwnExpressions<F> {
+    type Break = T;
+
+    fn pre_visit_query(&mut self, _query: &Query) -> ControlFlow<T> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _query: &Query) -> ControlFlow<T> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<T> {
+        (self.depth == 0).then(|| (self.visit)(expr)).flatten().map_or(ControlFlow::Continue(()), ControlFlow::Break)
+    }
 }
 
 impl<F: FnMut(&mut Expr)> VisitorMut for OwnExpressions<F> {

@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use firstlight_model::Windowing;
 
+use super::snippets::plain_argument;
 use crate::error::{Error, Result};
 
 /// The name of the table that stands for a window. No real table can have this name.
@@ -56,7 +57,7 @@ pub(super) fn replace(factor: &mut TableFactor) -> Result<Option<WindowCall>> {
     let function = name.to_string().to_lowercase();
     let refusal = |why: &str| Error::refusal_at(name.span(), why);
     let arguments = Vec::from_iter(call.iter().flat_map(|call| &call.args));
-    let positional = Vec::from_iter(arguments.iter().copied().map_while(plain));
+    let positional = Vec::from_iter(arguments.iter().copied().map_while(plain_argument));
     let (stream, time, slide, size, offset) = match (function.as_str(), &positional[..]) {
         ("tumble", &[stream, time, size, ref offset @ ..]) if offset.len() < 2 => {
             (stream, time, size, size, offset.first().copied())
@@ -95,13 +96,6 @@ pub(super) fn replace(factor: &mut TableFactor) -> Result<Option<WindowCall>> {
     Ok(Some(WindowCall { stream, time, windowing, mentions_empty_windows: keeps_empty.is_some() }))
 }
 
-fn plain(argument: &FunctionArg) -> Option<&Expr> {
-    match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
-        _ => None,
-    }
-}
-
 /// An argument that is given by name, with that name in lower case.
 fn named(argument: &FunctionArg) -> Option<(String, &Expr)> {
     match argument {
@@ -118,7 +112,7 @@ fn name_in(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Identifier(name) => Some(name.value.to_lowercase()),
         Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("descriptor") => match &call.args {
-            FunctionArguments::List(list) if list.args.len() == 1 => name_in(plain(&list.args[0])?),
+            FunctionArguments::List(list) if list.args.len() == 1 => name_in(plain_argument(&list.args[0])?),
             _ => None,
         },
         _ => None,

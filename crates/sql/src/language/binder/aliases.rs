@@ -9,6 +9,7 @@ use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{Expr, Ident, Select, SelectItem};
 
 use crate::error::{Error, Result};
+use crate::language::snippets::without_brackets;
 use crate::language::walk::visit_expressions_mut;
 use crate::language::{catalog, members, snippets};
 
@@ -66,13 +67,6 @@ pub(super) fn ambiguous_in(select: &Select) -> HashSet<String> {
         (!is_use && !aliases.clone().any(|first| first == (name, meaning))).then(|| name.to_owned())
     });
     redefined.collect()
-}
-
-pub(super) fn without_brackets(mut expr: &Expr) -> &Expr {
-    while let Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    expr
 }
 
 /// Qualifies each column in a definition with its table. Breaks if one of `inner_tables` would capture it, or if the

@@ -130,7 +130,7 @@ impl Binder<'_> {
         };
         self.names_in(&mut query.limit_clause, &mut Scope::default())?;
         self.subqueries.truncate(outer_subqueries);
-        shadowing::hide_keys(query, &mut columns);
+        shadowing::hide_keys(query, &mut columns)?;
         Ok(columns)
     }
 
@@ -192,6 +192,7 @@ impl Binder<'_> {
         if self.bound_subqueries > earlier_subqueries {
             subquery_numbers::number(select, order)?;
         }
+        using::spell_out_long_chains(select, &columns)?;
         // A subquery may become a join with any query around it.
         for outer in &self.scopes {
             self.clashes.note_joined(outer.columns.iter().chain(&columns));

@@ -10,11 +10,11 @@ use datafusion::sql::sqlparser::ast::{
     AccessExpr, Expr, FunctionArg, FunctionArguments, Ident, Query, TableFactor, VisitMut, Visitor, VisitorMut,
 };
 
-use super::aliases::without_brackets;
 use super::stars::is_of;
 use super::{Binder, Scope};
 use crate::error::{Error, Result};
 use crate::language::forms::{dates, pivots};
+use crate::language::snippets::without_brackets;
 use crate::language::walk::{walk, walk_mut};
 use crate::language::{members, snippets, text_limits, using};
 

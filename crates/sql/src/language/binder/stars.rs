@@ -8,11 +8,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::tokenizer::Span;
 
-use super::aliases::without_brackets;
 use super::spellings::named_by;
 use crate::error::{Error, Result};
 use crate::language::catalog::Catalog;
 use crate::language::forms::columns;
+use crate::language::snippets::without_brackets;
 use crate::language::written_aliases::replaced_in;
 use crate::language::{snippets, syntax, using};
 

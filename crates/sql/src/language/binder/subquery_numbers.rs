@@ -7,8 +7,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, OrderBy, Select, SelectItem, VisitMut};
 
-use super::aliases::without_brackets;
 use crate::error::Result;
+use crate::language::snippets::without_brackets;
 use crate::language::walk::{visit_expressions, visit_own_expressions_mut};
 use crate::language::{catalog, snippets};
 
@@ -47,10 +47,7 @@ pub(super) fn number(select: &mut Select, mut order: Option<&mut OrderBy>) -> Re
 
 /// The expressions that a `SELECT` groups by.
 fn keys_of(select: &Select) -> Vec<Expr> {
-    let items = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-        _ => None,
-    }));
+    let items = Vec::from_iter(select.projection.iter().filter_map(snippets::expr_of));
     let unaggregated = items.iter().map(|&item| item.clone()).filter_map(|mut item| {
         let mut has_call = false;
         visit_own_expressions_mut(&mut item, |part| has_call |= is_named_call(part));

@@ -1,6 +1,6 @@
 //! What to write instead of the functions and statements of other databases that are not built.
 
-use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::pivots::{PIVOT_USAGE, UNPIVOT_USAGE};
 use super::templates::keywords;
@@ -12,7 +12,11 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ("nth_value", "Without OVER, write list(x ORDER BY t)[n]"),
     ("bit_and bit_or bit_xor", "Without OVER, take each bit with bool_and() or bool_or()"),
     ("histogram map_agg json_group_object", "Use GROUP BY and count(*), or list() of each column"),
-    ("product geomean geometric_mean", "Write exp(sum(ln(x))), or exp(avg(ln(x))) for the geometric mean"),
+    ("product", "Write exp(sum(ln(x)))"),
+    ("every", "Write bool_and(condition)"),
+    ("width_bucket", "Write floor((x - low) / width) + 1"),
+    ("round_even roundbankers", "round() takes halves away from zero, and nothing takes them to the even number"),
+    ("typeof pg_typeof", "DESCRIBE before a query gives the types of its columns"),
     ("skewness kurtosis mad entropy", "Compute it from avg(), stddev_pop() and median() in a subquery"),
     ("approx_top_k approx_most_frequent", "Use GROUP BY with ORDER BY count(*) DESC and LIMIT"),
     (
@@ -37,17 +41,23 @@ pub(in crate::language) fn on_function(name: &str) -> Option<String> {
     Some(format!("Not supported: {name}(). {advice}"))
 }
 
-/// The refusal of DuckDB's `PIVOT t ON …` or `UNPIVOT t ON …`, if a query that cannot be parsed has one.
+/// The refusal of a form of DuckDB's that the parser lacks, if a query that cannot be parsed has one.
 pub(in crate::language) fn on_statement(tokens: &[TokenWithSpan]) -> Option<Error> {
     let words = keywords(tokens);
     let is_bare = |place: usize| words.get(place + 1).is_some_and(|(_, next)| next != "(");
     words.iter().enumerate().find_map(|(place, (index, word))| {
-        let usage = match word.as_str() {
-            "PIVOT" => PIVOT_USAGE,
-            "UNPIVOT" => UNPIVOT_USAGE,
+        let starts_query = place == 0 || words[place - 1].1 == "(" || words[place - 1].1 == ")" && is_bare(place);
+        let why = match word.as_str() {
+            "PIVOT" if starts_query => format!("this PIVOT. {PIVOT_USAGE}"),
+            "UNPIVOT" if starts_query => format!("this UNPIVOT. {UNPIVOT_USAGE}"),
+            "SUMMARIZE" if place == 0 => {
+                "SUMMARIZE. Select min(COLUMNS(*)), max(COLUMNS(*)) and count(COLUMNS(*))".into()
+            }
+            "RENAME" if place > 0 && tokens[words[place - 1].0].token == Token::Mul => {
+                "* RENAME. Write * EXCLUDE (a), a AS b".into()
+            }
             _ => return None,
         };
-        let starts_query = place == 0 || words[place - 1].1 == "(" || words[place - 1].1 == ")" && is_bare(place);
-        starts_query.then(|| Error::refusal_at(tokens[*index].span, format!("Not supported: {word} ... ON. {usage}")))
+        Some(Error::refusal_at(tokens[*index].span, format!("Not supported: {why}")))
     })
 }

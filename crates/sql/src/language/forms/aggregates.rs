@@ -1,8 +1,6 @@
 //! Aggregates that are written in terms of others: those that depend on an order in terms of
 //! [`first`, `last` and `list`](crate::language::ordered_aggregates), and regressions in terms of covariances.
 
-use std::ops::ControlFlow;
-
 use datafusion::sql::sqlparser::ast::{
     DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList,
     FunctionArguments, Ident, OrderByExpr, OrderByOptions, OrderBySort, Spanned,
@@ -11,13 +9,14 @@ use datafusion::sql::sqlparser::ast::{
 use super::templates::{all_of, expression};
 use crate::error::{Error, Result};
 use crate::language::snippets;
-use crate::language::walk::visit_expressions_mut;
+use crate::language::walk::visit_own_expressions_mut;
 
 /// The names of the aggregates here that are not also declared to DataFusion.
 #[rustfmt::skip]
-pub(in crate::language) const NAMES: [&str; 14] = [
+pub(in crate::language) const NAMES: [&str; 18] = [
     "arg_max", "argmax", "max_by", "arg_max_null", "arg_min", "argmin", "min_by", "arg_min_null", "arbitrary", "listagg",
-    "group_concat", "collect_list", "collect_set", "percentile_approx",
+    "group_concat", "collect_list", "collect_set", "percentile_approx", "geomean", "geometric_mean", "weighted_avg",
+    "wavg",
 ];
 
 /// A call, taken apart.
@@ -32,17 +31,13 @@ struct Call<'a> {
 impl<'a> Call<'a> {
     fn of(expr: &'a Expr) -> Option<Call<'a>> {
         let Expr::Function(written @ Function { args: FunctionArguments::List(list), .. }) = expr else { return None };
-        let arguments = list.args.iter().map(|argument| match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
-            _ => None,
-        });
         let orders = list.clauses.iter().flat_map(|clause| match clause {
             FunctionArgumentClause::OrderBy(keys) => &keys[..],
             _ => &[],
         });
         Some(Call {
             written,
-            arguments: arguments.collect::<Option<_>>()?,
+            arguments: list.args.iter().map(snippets::plain_argument).collect::<Option<_>>()?,
             is_distinct: list.duplicate_treatment == Some(DuplicateTreatment::Distinct),
             order: orders.chain(&written.within_group).cloned().collect(),
         })
@@ -210,17 +205,33 @@ pub(super) fn regression(expr: &Expr) -> Result<Option<Expr>> {
     };
     // A row counts only if it has both values.
     let value = |own, other| format!("CASE WHEN {other} IS NOT NULL THEN CAST({own} AS DOUBLE) END");
-    let mut expansion =
-        snippets::parse(&definition.replace("$y", &value("$1", "$2")).replace("$x", &value("$2", "$1")))?;
-    let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |part| {
+    expanded(&definition.replace("$y", &value("$1", "$2")).replace("$x", &value("$2", "$1")), call, &arguments)
+}
+
+/// The geometric and the weighted mean.
+pub(super) fn other_means(expr: &Expr) -> Result<Option<Expr>> {
+    let Expr::Function(call) = expr else { return Ok(None) };
+    let arguments = snippets::plain_arguments(call).unwrap_or_default();
+    let definition = match (call.name.to_string().as_str(), arguments.len()) {
+        ("geomean" | "geometric_mean", 1) => "exp(avg(ln($1)))",
+        ("weighted_avg" | "wavg", 2) => "sum($1 * $2) / sum(CASE WHEN $1 IS NOT NULL THEN $2 ELSE 0 END)",
+        _ => return Ok(None),
+    };
+    expanded(definition, call, &arguments)
+}
+
+/// A `definition` with these `arguments`, each of whose aggregates has the `FILTER` and the `OVER` of `call`.
+fn expanded(definition: &str, call: &Function, arguments: &[&Expr]) -> Result<Option<Expr>> {
+    let mut expansion = snippets::parse(definition)?;
+    visit_own_expressions_mut(&mut expansion, |part| {
         if let Expr::Function(inner) = part
-            && !["nullif", "power"].contains(&inner.name.to_string().as_str())
+            && !["nullif", "power", "exp", "ln"].contains(&inner.name.to_string().as_str())
         {
             inner.filter.clone_from(&call.filter);
+            inner.over.clone_from(&call.over);
         }
-        ControlFlow::Continue(())
     });
-    Ok(Some(Expr::Nested(Box::new(snippets::substitute(expansion, &arguments)))))
+    Ok(Some(Expr::Nested(Box::new(snippets::substitute(expansion, arguments)))))
 }
 
 /// A percentile at a list of fractions is the list of the percentiles, which all share one state.
@@ -232,11 +243,7 @@ pub(super) fn list_of_percentiles(expr: &Expr) -> Result<Option<Expr>> {
     let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(last))) = arguments.last().filter(|_| is_percentile) else {
         return Ok(None);
     };
-    let mut last = last;
-    while let Expr::Nested(inner) = last {
-        last = inner;
-    }
-    let Expr::Array(fractions) = last else { return Ok(None) };
+    let Expr::Array(fractions) = snippets::without_brackets(last) else { return Ok(None) };
     let at = |fraction: &Expr| {
         let mut single = call.clone();
         if let FunctionArguments::List(list) = &mut single.args {

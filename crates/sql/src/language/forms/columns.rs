@@ -1,17 +1,15 @@
 //! `COLUMNS(*)` and `COLUMNS('pattern')`, which repeat the expression around them for each column of the `FROM`.
 
-use std::ops::ControlFlow;
-
 use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
-    ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
-    Select, SelectItem, Spanned, Visit, VisitMut, Visitor, WildcardAdditionalOptions,
+    ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Select,
+    SelectItem, Spanned, Visit, VisitMut, WildcardAdditionalOptions,
 };
 use regex::RegexBuilder;
 
 use super::templates;
 use crate::error::{Error, Result};
-use crate::language::walk::{visit_own_expressions_mut, walk};
+use crate::language::walk::{find_own_expression, visit_own_expressions_mut};
 use crate::language::{snippets, text_limits};
 
 pub(in crate::language) const NAME: &str = "columns";
@@ -26,7 +24,10 @@ pub(in crate::language) fn is_used(select: &Select) -> bool {
 
 /// The first `COLUMNS` in `syntax` that is not in a subquery.
 pub(in crate::language) fn call_in(syntax: &impl Visit) -> Option<Function> {
-    walk(syntax, &mut Search { depth: 0 }).break_value()
+    find_own_expression(syntax, |expr| match expr {
+        Expr::Function(call) if snippets::last_part(&call.name).eq_ignore_ascii_case(NAME) => Some(call.clone()),
+        _ => None,
+    })
 }
 
 /// Fails if there is a `COLUMNS` in a clause that takes none.
@@ -111,32 +112,4 @@ fn replaced<T: VisitMut + Clone>(syntax: &T, call: &Function, column: &Expr) -> 
         }
     });
     copy
-}
-
-struct Search {
-    /// How many subqueries down the visit is.
-    depth: usize,
-}
-
-impl Visitor for Search {
-    type Break = Function;
-
-    fn pre_visit_query(&mut self, _query: &Query) -> ControlFlow<Function> {
-        self.depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _query: &Query) -> ControlFlow<Function> {
-        self.depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Function> {
-        match expr {
-            Expr::Function(call) if self.depth == 0 && snippets::last_part(&call.name).eq_ignore_ascii_case(NAME) => {
-                ControlFlow::Break(call.clone())
-            }
-            _ => ControlFlow::Continue(()),
-        }
-    }
 }

@@ -18,6 +18,7 @@ mod filter;
 mod from_first;
 mod grouping_sets;
 mod operators;
+mod pivot_statements;
 pub(super) mod pivots;
 pub(super) mod table_functions;
 mod templates;
@@ -47,6 +48,7 @@ enum Rule {
 
 /// No rule depends on another, so their order does not matter.
 const RULES: &[Rule] = &[
+    Rule::Tokens(pivot_statements::into_clauses),
     Rule::Tokens(from_first::add_select),
     Rule::Tokens(filter::add_where),
     Rule::Tokens(asof::add_match_condition),
@@ -58,6 +60,7 @@ const RULES: &[Rule] = &[
     Rule::Table(pivots::unpivot),
     Rule::Expression(aggregates::ordered),
     Rule::Expression(aggregates::regression),
+    Rule::Expression(aggregates::other_means),
     Rule::Expression(aggregates::list_of_percentiles),
     Rule::Expression(aggregates::ignore_nulls),
     Rule::Expression(grouping_sets::spell_out),

@@ -15,8 +15,11 @@ use crate::language::walk::visit_expressions;
 /// Marks a column's name, which the binder spells as the column's table or alias does.
 pub(in crate::language) const SPELLING: &str = "spelling of";
 
+/// Stands before a `PIVOT`'s aggregates, with the keys of the statement's `GROUP BY` as its arguments.
+pub(super) const GROUPED_BY: &str = "__grouped_by";
+
 pub(super) const PIVOT_USAGE: &str = "A query's columns must be known before it runs, so list the values, as in \
-    FROM t PIVOT (sum(charge) FOR service IN ('ground', 'express'))";
+    PIVOT t ON service IN ('ground', 'express') USING sum(charge) GROUP BY depot";
 pub(super) const UNPIVOT_USAGE: &str = "Write FROM t UNPIVOT (value FOR name IN (a, b)), with one column of values";
 
 /// Each aggregate is filtered by each value, and grouped by all the columns that the clause does not name.
@@ -34,7 +37,18 @@ pub(super) fn pivot(factor: &TableFactor) -> Result<Option<TableFactor>> {
             ControlFlow::Continue(())
         });
     }
-    let mut columns = vec![templates::star_without(used)];
+    let (mut columns, aggregate_functions) = match &aggregate_functions[..] {
+        [ExprWithAlias { expr: Expr::Function(mark), .. }, rest @ ..]
+            if snippets::last_part(&mark.name) == GROUPED_BY =>
+        {
+            let keys = snippets::plain_arguments(mark).filter(|keys| keys.iter().all(|key| column_in(key).is_some()));
+            let Some(keys @ [_, ..]) = keys.as_deref() else {
+                return refuse("The GROUP BY of a PIVOT takes names of columns");
+            };
+            (Vec::from_iter(keys.iter().map(|&key| SelectItem::UnnamedExpr(key.clone()))), rest)
+        }
+        all => (vec![templates::star_without(used)], all),
+    };
     for ExprWithAlias { expr: value, alias: value_alias } in values {
         let parts = if let Expr::Tuple(parts) = value { &parts[..] } else { std::slice::from_ref(value) };
         if parts.len() != value_column.len() {

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType, NullHandling, UnnestOptions};
 use datafusion::logical_expr::{EmptyRelation, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, lit};
-use datafusion::sql::sqlparser::ast::{
-    self, FunctionArg, FunctionArgExpr, Ident, Spanned, TableFactor, TableFunctionArgs,
-};
+use datafusion::sql::sqlparser::ast::{self, Ident, Spanned, TableFactor, TableFunctionArgs};
 
 use super::templates;
 use crate::error::{Error, Result};
 use crate::language::build::{Names, columns_of, project, renamed};
+use crate::language::snippets::plain_argument;
 use crate::language::walk::{visit_expressions, visit_expressions_mut};
 
 pub(super) fn into_subquery(factor: &TableFactor) -> Result<Option<TableFactor>> {
@@ -34,11 +33,7 @@ pub(super) fn into_subquery(factor: &TableFactor) -> Result<Option<TableFactor>>
     };
     let function = name.to_string().to_lowercase();
     let refuse = |why: &str| Err(Error::refusal_at(name.span(), why));
-    let arguments = arguments.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
-        _ => None,
-    });
-    let arguments = arguments.collect::<Option<Vec<_>>>().unwrap_or_default();
+    let arguments = arguments.iter().map(plain_argument).collect::<Option<Vec<_>>>().unwrap_or_default();
     let list = match (function.as_str(), &arguments[..]) {
         ("unnest" | "range" | "generate_series", _) if is_numbered => {
             return refuse(
