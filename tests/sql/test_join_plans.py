@@ -5,8 +5,9 @@ from pathlib import Path
 import duckdb
 import pytest
 
-from support.events import final
+from support.events import estimates, final
 from support.oracle import Oracle
+from support.pause_points import between_cuts
 from support.promises import assert_promises_kept
 from support.tables import Table, Tables
 
@@ -76,6 +77,44 @@ def test_a_large_table_is_filtered_by_the_keys_of_another(cluster, oracle, reaso
         WHERE reason = {reason})::BIGINT AS total FROM items"""
     assert "keys of stage" in cluster.run("explain", sql, small_rows=5000)
     assert final(cluster.api.run(sql, small_rows=5000))["rows"] == oracle.run(sql).rows
+
+
+def test_exists_stops_at_a_rows_first_match(cluster, oracle):
+    # There are 29 billion pairs with equal keys.
+    sql = """SELECT count(*) AS n FROM sales a
+        WHERE EXISTS (SELECT 1 FROM sales b WHERE b.buyer % 2 = a.buyer % 2 AND b.id < a.id)"""
+    assert final(cluster.api.run(sql))["rows"] == [{"n": 240_000 - 2}]
+
+
+RANKED = """WITH totals AS (SELECT item, shop % 7 AS day, sum(buyer) AS total,
+        rank() OVER (PARTITION BY item ORDER BY shop % 7) AS place FROM sales GROUP BY 1, 2)
+    SELECT a.item, a.day, a.total, b.total AS before, c.total AS after FROM totals a
+    JOIN totals b ON b.item = a.item AND b.place = a.place - 1
+    JOIN totals c ON c.item = a.item AND c.place = a.place + 1"""
+
+
+@pytest.mark.parametrize("blocking", [True, False])
+def test_only_stages_for_the_exact_answer_take_a_repeated_aggregate_from_the_maps(cluster, oracle, blocking):
+    options = {"small_rows": 5000, "blocking": blocking}
+    plan = cluster.api.json("POST", "/v1/explain", {"sql": RANKED, **options})["text"]
+    assert plan.count("TableScan: sales") == (0 if blocking else 1)
+    assert_promises_kept(cluster.api.run(RANKED, **options), RANKED, oracle)
+
+
+@pytest.mark.parametrize("function", ["rank", "dense_rank"])
+def test_an_estimate_of_the_first_few_of_each_partition_has_them_all(cluster, oracle, function):
+    sql = f"""SELECT buyer % 3 AS part, buyer, sum(shop // 100) AS total FROM sales GROUP BY 1, 2
+        QUALIFY {function}() OVER (PARTITION BY part ORDER BY total DESC) <= 5"""
+    events = cluster.api.run(f"{sql} {between_cuts(3)}", small_rows=5000, receipt=True, every="10ms")
+    assert estimates(events)
+    assert_promises_kept(events, sql, oracle)
+
+
+def test_subqueries_that_differ_only_deep_down_are_not_taken_for_each_other(cluster, oracle):
+    counts = "JOIN (SELECT item, count(*) AS n FROM refunds WHERE id % {} = 0 GROUP BY 1) {} USING (item)"
+    joins = " ".join(counts.format(*use) for use in [(3, "a"), (5, "b"), (3, "c")])
+    sql = f"SELECT sum(a.n)::BIGINT AS a, sum(b.n)::BIGINT AS b, sum(c.n)::BIGINT AS c FROM sales {joins}"
+    assert final(cluster.api.run(sql))["rows"] == oracle.run(sql).rows
 
 
 def test_groups_that_must_be_few_are_broadcast(cluster, oracle):

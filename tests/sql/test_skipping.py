@@ -4,8 +4,10 @@ import re
 from collections.abc import Iterator
 
 import duckdb
+import pyarrow.parquet as pq
 import pytest
 
+from sql.fuzz.trial import events_of
 from support.cluster import Cluster, running_cluster
 from support.events import estimates
 from support.oracle import Oracle
@@ -69,6 +71,27 @@ def test_only_the_needed_blocks_are_read(cluster, tables, rest):
     events = cluster.api.run(sql, receipt=True)
     assert not check_job(events, sql, Oracle(tables)).problems
     assert 60 - len(events[0]["plan"]["skipped"]) == NEEDED[rest]
+
+
+@pytest.mark.parametrize(
+    "form", ["{}", "SELECT ({}) AS n FROM days WHERE day_number = 0"], ids=["sampled", "read whole"]
+)
+@pytest.mark.parametrize("small_rows", [None, 1000])
+def test_a_block_between_the_keys_of_a_join_is_not_read(cluster, tables, tmp_path, form, small_rows):
+    data = bytearray(tables["scans"].path.read_bytes())
+    # The block of day 30 cannot be decoded, and lies within the range of the keys.
+    damaged = pq.read_metadata(tables["scans"].path).row_group(30).column(0)
+    start = damaged.dictionary_page_offset or damaged.data_page_offset
+    data[start : start + 100] = b"\xff" * 100
+    (tmp_path / "holed.parquet").write_bytes(data)
+    cluster.add_sampled_table("holed", Table(tmp_path / "holed.parquet"), "off")
+
+    def last_event(condition: str) -> dict:
+        sql = form.format(f"SELECT sum(id % 2) AS n FROM holed JOIN days USING (day_number) WHERE {condition}")
+        return events_of(cluster, sql, small_rows=small_rows)[-1]
+
+    assert last_event("week % 2 = 1").get("rows") == [{"n": 28 * DAY_ROWS // 2}]
+    assert "is corrupt" in last_event("week % 2 = 0")["message"]
 
 
 def test_the_last_days_of_a_large_table_are_planned_and_estimated_as_with_a_literal(cluster):

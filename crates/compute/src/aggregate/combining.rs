@@ -58,7 +58,7 @@ impl Aggregation {
 
     /// Gives each group of `page` new `keys`, and merges those that then agree. The page may be of any aggregation with the
     /// same calls, but must not be sparse.
-    pub fn regroup(&self, page: &Page, keys: &[ArrayRef]) -> Result<Page> {
+    pub fn regroup(&self, page: &Page, keys: &[ArrayRef], detail: Detail) -> Result<Page> {
         if page.rows() == 0 {
             return self.combine(&[]);
         }
@@ -70,7 +70,7 @@ impl Aggregation {
         let states = &old[old.len() - (self.schema.fields().len() - 1 - keys.len())..];
         let (renamed, columns) =
             (self.page([&old[..1], &stored, states].concat())?, arrange_keys(&alignment, &stored)?);
-        self.merge_aligned(&[&renamed], alignment, columns, Detail::All)
+        self.merge_aligned(&[&renamed], alignment, columns, detail)
     }
 
     /// Whether rows can be taken out of the state again: it has only counts and sums, and counts each group's rows.

@@ -63,7 +63,8 @@ impl Reducer {
         Ok(Reducer {
             pipeline: Pipeline::new(&split.on_reducers)?,
             regrouping: split.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
-            top_k: TopK::new(split)?,
+            // Without stages a refresh may reuse the last one's rows, and would miss those that were dropped.
+            top_k: TopK::new(split)?.within_partitions(if has_stages { &split.on_coordinator } else { &[] }),
             count_ranking: membership.as_ref().and_then(|membership| CountRanking::of(split, membership)),
             membership,
             reducers,
@@ -191,7 +192,7 @@ impl Reducer {
     /// would fail the job. Only the exact answer can spill those rows.
     fn check_early_rows(&self, best: &TopKBuffer<'_>) -> Result<()> {
         if let Some((row_bytes, node_bytes)) = self.window_row_bytes.zip(budget::node_limit_bytes())
-            && best.offered as u64 * u64::from(self.reducers) * row_bytes > node_bytes / NODE_PARTS_FOR_A_WINDOW
+            && best.held_rows() as u64 * u64::from(self.reducers) * row_bytes > node_bytes / NODE_PARTS_FOR_A_WINDOW
         {
             return Err(Error::refusal("The window function has too many rows for an early answer"));
         }

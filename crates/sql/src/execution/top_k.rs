@@ -12,7 +12,7 @@ use datafusion::logical_expr::LogicalPlan;
 
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
-use crate::operators::{Operator, Order, RowBatch, RowLimit};
+use crate::operators::{Operator, Order, RowBatch, RowLimit, TopRanks, WindowKernels, ranks_passing};
 
 /// The most rows that an early answer shows.
 pub(crate) const ROWS_IN_AN_ESTIMATE: usize = 10_000;
@@ -24,6 +24,8 @@ pub(crate) struct TopK {
     length: usize,
     /// Each operator's limit, if the operators preserve the order and change the row count only by their limits.
     limits: Option<Vec<RowLimit>>,
+    /// The first operator and the ranks of it that an early answer needs, if that is a window under a filter.
+    top_ranks: Option<(WindowKernels, TopRanks)>,
 }
 
 impl TopK {
@@ -48,7 +50,24 @@ impl TopK {
             order: Order::canonical(keys, schema)?,
             length: limits.first().map_or(usize::MAX, |first| first.end()),
             limits: operators.iter().enumerate().all(keeps_order).then_some(limits),
+            top_ranks: None,
         })
+    }
+
+    /// The same, but if these `operators` begin by keeping the first few rows of each partition, early answers drop the others.
+    pub(super) fn within_partitions(self, operators: &[Operator]) -> TopK {
+        let top_ranks = || {
+            let (first @ LogicalPlan::Window(window), above) = operators.split_first().map(|it| (&it.0.plan, it.1))?
+            else {
+                return None;
+            };
+            let is_between =
+                |it: &&LogicalPlan| matches!(it, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_));
+            let between = Vec::from_iter(above.iter().map(|it| &it.plan).take_while(is_between));
+            let LogicalPlan::Filter(filter) = &above.get(between.len())?.plan else { return None };
+            WindowKernels::of(first).zip(ranks_passing(&filter.predicate, &between, window))
+        };
+        TopK { top_ranks: top_ranks(), ..self }
     }
 
     pub(crate) fn is_limited(&self) -> bool {
@@ -97,6 +116,7 @@ impl TopK {
         TopKBuffer {
             order: &self.order,
             length: self.length(exact),
+            top_ranks: self.top_ranks.as_ref().filter(|_| !exact),
             held: Vec::new(),
             bound: None,
             held_bytes: 0,
@@ -109,6 +129,7 @@ impl TopK {
 pub(crate) struct TopKBuffer<'a> {
     order: &'a Order,
     length: usize,
+    top_ranks: Option<&'a (WindowKernels, TopRanks)>,
     held: Vec<RowBatch>,
     /// The last of some k rows that were offered. No row after it is in the top k.
     bound: Option<RowBatch>,
@@ -131,11 +152,15 @@ impl TopKBuffer<'_> {
         let rows = enrich(self.best_of(rows)?)?;
         self.held_bytes += rows.bytes();
         self.held.push(rows);
-        if self.held.iter().map(|rows| rows.count).sum::<usize>() / 2 > self.length {
+        if self.held_rows() / 2 > if self.top_ranks.is_some() { self.held[0].count } else { self.length } {
             self.held = Vec::from_iter(self.best_held()?);
             self.held_bytes = self.held.iter().map(RowBatch::bytes).sum();
         }
         Ok(())
+    }
+
+    pub(crate) fn held_rows(&self) -> usize {
+        self.held.iter().map(|rows| rows.count).sum()
     }
 
     /// The first key of a row after which none is in the top k, if that is known and is an integer.
@@ -155,6 +180,9 @@ impl TopKBuffer<'_> {
     }
 
     fn best_of(&mut self, rows: RowBatch) -> Result<RowBatch> {
+        if let Some((window, ranks)) = self.top_ranks.filter(|_| rows.count > 0) {
+            return Ok(window.leading(rows, *ranks)?.unshared()?);
+        }
         if rows.count <= self.length {
             return Ok(rows.unshared()?);
         }

@@ -8,7 +8,7 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet};
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function, Grouper};
+use firstlight_compute::aggregate::{Aggregation, Argument, Call, Detail, Function, Grouper};
 
 use super::choice::AggregateInput;
 use super::limits::{MAX_ROWS, too_many_rows};
@@ -151,6 +151,7 @@ impl Grouping {
         &'a self,
         finest: &Grouping,
         page: Page,
+        detail: Detail,
     ) -> Result<impl Iterator<Item = Result<Page>> + use<'a>> {
         let Mode::Sets { key_types, sets, .. } = &self.mode else {
             return Err(Error::refusal("an aggregate has no sets to roll up; please report this bug"));
@@ -158,7 +159,7 @@ impl Grouping {
         let keys = finest.aggregation.keys_of(&page)?;
         Ok(sets
             .iter()
-            .map(move |set| Ok(self.aggregation.regroup(&page, &set.keys(&keys, key_types, page.rows())?)?)))
+            .map(move |set| Ok(self.aggregation.regroup(&page, &set.keys(&keys, key_types, page.rows())?, detail)?)))
     }
 
     /// Aggregates one batch into a page.

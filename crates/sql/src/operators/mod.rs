@@ -72,7 +72,7 @@ pub(super) use self::pruning::Pruner;
 pub(super) use self::scan_path::ScanPath;
 pub(super) use self::shared_input::SharedInput;
 pub(super) use self::sizes::reserve;
-pub(super) use self::window::{StreamedWindow, TopRanks, WindowKernels, shared_partition_keys};
+pub(super) use self::window::{StreamedWindow, TopRanks, WindowKernels, ranks_passing, shared_partition_keys};
 use crate::error::Result;
 
 /// The consumer of an operator's output, which is called once for each batch.

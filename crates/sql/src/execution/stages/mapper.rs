@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use firstlight_compute::aggregate::Detail;
 use firstlight_compute::{Fetch, MapOutput, Page};
 use firstlight_model::{BlockId, Chunk, Plan, Scan, mix};
 
@@ -143,9 +144,9 @@ impl StagedMapper {
         Ok(MapOutput { page, weight, skipped_records: if is_repeated { 0 } else { skipped_records } })
     }
 
-    pub(super) fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
+    pub(super) fn combine(&self, pages: &[Page], detail: Detail) -> firstlight_compute::Result<Page> {
         match &self.page_builder {
-            PageBuilder::Group(grouping) => grouping.aggregation.combine(pages),
+            PageBuilder::Group(grouping) => grouping.aggregation.combine_keeping(pages, detail),
             _ if pages.is_empty() => Ok(self.no_rows.clone()),
             _ => Page::interleave(pages),
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
+use firstlight_compute::aggregate::Detail;
 use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage};
 use firstlight_model::{Chunk, Failure, Plan};
 
@@ -109,7 +110,11 @@ impl Program for StagedProgram {
     }
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
-        self.mapper()?.combine(pages)
+        self.mapper()?.combine(pages, Detail::All)
+    }
+
+    fn combine_at(&self, pages: &[Page], coverage: &Coverage) -> firstlight_compute::Result<Page> {
+        self.mapper()?.combine(pages, if coverage.complete { Detail::Nothing } else { Detail::All })
     }
 
     fn stages(&self) -> &[Arc<dyn Stage>] {

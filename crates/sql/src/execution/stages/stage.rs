@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use firstlight_compute::aggregate::Detail;
 use firstlight_compute::runs::{self, Purpose};
 use firstlight_compute::{HashRange, Page, Pages, Stage, Task};
 use firstlight_model::{Failure, Input, Plan, StageId, mix};
@@ -70,8 +71,9 @@ impl SqlStage {
         }
         if let (Some((input, finest)), Some(sets)) = (&self.stage_plan.rolled_up, &self.grouping) {
             let finest = Grouping::new(finest, self.observes)?;
+            let detail = if context.is_exact() { Detail::Nothing } else { Detail::All };
             return Ok(Box::new(context.read(*input)?.flat_map(move |page| -> Pages<'_> {
-                match page.and_then(|page| Ok(sets.roll_up(&finest, page)?)) {
+                match page.and_then(|page| Ok(sets.roll_up(&finest, page, detail)?)) {
                     Ok(pages) => Box::new(pages.map(|page| Ok(page?))),
                     Err(failure) => Box::new(std::iter::once(Err(failure))),
                 }

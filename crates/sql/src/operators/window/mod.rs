@@ -8,11 +8,13 @@
 mod aggregates;
 mod frames;
 mod kernels;
+mod rank_filter;
 mod streamed;
 
 use datafusion::logical_expr::{Expr, Window};
 
 pub(crate) use self::kernels::{TopRanks, WindowKernels};
+pub(crate) use self::rank_filter::ranks_passing;
 pub(crate) use self::streamed::StreamedWindow;
 
 /// The `PARTITION BY` keys that all of a window operator's functions have in common.
