@@ -6,8 +6,8 @@
 | Wrong answers | 200 | 0 |
 | Crashes and hangs | 53 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 123 | 22 |
-| **All** | 435 | 23 |
+| Other broken promises | 124 | 22 |
+| **All** | 436 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -459,6 +459,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
 | [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
+| [A third join `USING` one column is refused as ambiguous](sql-third-using-refused.md) | fixed | new |
 | [A Parquet column of times of day cannot be compared with a `TIME`, unless it is in microseconds](sql-times-of-two-units-refused.md) | **open** | new |
 | [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
 | [The first rows of a sorted outer join can run out of memory, or take very long](sql-top-rows-of-an-outer-join-need-it-whole.md) | fixed | new |

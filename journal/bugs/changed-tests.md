@@ -206,3 +206,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `every_pair_compares_as_in_arrow` went with its kernel, and `crates/sql/src/operators/vectorised/tests.rs` tests [the new one](../421-queries-that-we-had-not-tuned.md). Second reader, by reading: stricter. It has the same sliced columns and extremes, and adds equality, constants and decimals. It lacks 2³², but the least integer also differs from zero only in its upper half.
 - `a_chunk_of_few_rows_does_not_read_all_of_a_large_dictionary` takes every row by its number, since `Column::all` is gone. `any_rows_of_any_type_come_back_bit_for_bit` and `tests/sql/test_packed_columns.py` only gain cases. Second reader, by reading: as strict, and stricter.
 - `tests/sql/test_sql.py::test_now_is_one_moment_for_the_whole_job` failed once on an overloaded machine. It let `now()` be 1 ms early, but the cluster's clock is early by the delay of a peer's reply, by design. It allows that reply's timeout of 300 ms, and waits as long between its two jobs. That bound is looser; the demands of one moment for a job, and a later one for the next, are the same. Second reader, by reading: the old bound demanded more than the manual promises. The new one is looser, and still fails a time that is reused from the job before.
+- `tests/sql/test_forms.py` demanded that `UNPIVOT a ON k, x` be refused with advice. That now runs, and is compared with DuckDB. The same advice is demanded for two columns of values. The fuzzer's grammars gain four forms, and a fifth of the queries of `--joins`, `--windows`, `--clashes` and `--groups` are blocking. Awaiting a second reader.

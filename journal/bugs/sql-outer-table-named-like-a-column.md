@@ -10,7 +10,7 @@
 
 **Cause.** DataFusion tries `depot.name` as a field of the subquery's column before it looks at the outer tables.
 
-**Fix.** A query that fails so is planned again, with its tables under other names (`language/table_names.rs`).
+**Fix.** A query that failed so was planned again, with its tables under other names. Now the binder [writes both meanings](../540-the-last-retry.md).
 
 **Cost.** None.
 

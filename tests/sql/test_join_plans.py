@@ -101,6 +101,20 @@ def test_only_stages_for_the_exact_answer_take_a_repeated_aggregate_from_the_map
     assert_promises_kept(cluster.api.run(RANKED, **options), RANKED, oracle)
 
 
+@pytest.mark.parametrize("share", ["1/8", "off"])
+def test_the_maps_give_both_the_estimates_and_every_exact_use_of_an_aggregate(cluster, made_once, oracle, share):
+    cluster.add_sampled_table("sales", made_once("sales and refunds", write_tables)["sales"], share)
+    sql = """WITH totals AS (SELECT id, item, shop, sum(buyer)::BIGINT AS total,
+            rank() OVER (PARTITION BY item ORDER BY id, shop) AS place FROM sales GROUP BY 1, 2, 3)
+        SELECT a.id, a.total, b.total AS before FROM totals a JOIN totals b ON b.item = a.item AND b.place = a.place - 1
+        ORDER BY a.total - b.total, a.id LIMIT 500"""
+    plan = cluster.run("explain", sql)
+    assert "for estimates" in plan and "TableScan: sales" not in plan, plan
+    events = cluster.api.run(f"{sql} {between_cuts(2)}", every="10ms")
+    assert estimates(events)
+    assert final(events)["rows"] == oracle.run(sql).rows
+
+
 @pytest.mark.parametrize("function", ["rank", "dense_rank"])
 def test_an_estimate_of_the_first_few_of_each_partition_has_them_all(cluster, oracle, function):
     sql = f"""SELECT buyer % 3 AS part, buyer, sum(shop // 100) AS total FROM sales GROUP BY 1, 2
