@@ -217,6 +217,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 440 [One planner](440-one-planner.md)
 - 441 [Binding once](441-binding-once.md)
 - 442 [Four slow queries](442-four-slow-queries.md)
+- 540 [The last retry, and the size of the front end](540-the-last-retry.md)
 
 ## Tests and audits
 
