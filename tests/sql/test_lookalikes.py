@@ -43,7 +43,8 @@ def test_distinct_rows_are_sorted_by_a_selected_expression(judge, sql):
         (SELECT count(*) FROM (SELECT k AS z FROM t) q WHERE z = z.k) FROM u z""",
     through_an_alias="SELECT id, k + 1 AS next FROM u s WHERE EXISTS (SELECT 1 FROM t WHERE t.k = next)",
     two_levels_down="""SELECT id FROM u s
-        WHERE EXISTS (SELECT 1 FROM t WHERE EXISTS (SELECT 1 FROM (SELECT id, k FROM u) v WHERE v.k = s.k AND v.id = t.id))""",
+        WHERE EXISTS (SELECT 1 FROM t WHERE EXISTS (SELECT 1 FROM (SELECT id, k FROM u) v
+            WHERE v.k = s.k AND v.id = t.id))""",
 )
 def test_an_outer_table_may_have_the_name_of_a_subquery_s_column(judge, sql):
     judge.check(sql)
