@@ -12,11 +12,11 @@
 No table needs another name. DataFusion matches a bare table under any schema, so `"OUTER".depot.id` finds the outer column, and cannot be read as a member. That deleted `table_names.rs`.
 
 **The check,** beside the release. Of 40 queries that were written to mislead this rule, the release answered 38, and the new build gave the same rows. Of 800 random queries of five grammars, it refused none that the release took.
-Their `EXPLAIN` was the same, but for the 33 that the release had retried, which lose their renamed tables.
+Their `EXPLAIN` was the same, but for the 33 that the release had retried, which lose their renamed tables. Their digests change with that, and a node ignores the digest of another build's plan.
 
 **A wrong guess.** That a struct without such a member should give way to the outer table. DuckDB refuses that query, and so did we, so it stays refused.
 
-**One meaning changed.** If one subquery meant the member and another the table, the retry made both the table, which was a wrong answer. Each is now decided alone.
+**One meaning changed.** If one subquery meant the member and another the table, the retry made both the table, which was [a wrong answer](bugs/sql-member-is-read-as-an-outer-column.md). Each is now decided alone.
 
 ## The size
 

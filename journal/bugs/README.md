@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
-| Wrong answers | 200 | 0 |
+| Wrong answers | 201 | 0 |
 | Crashes and hangs | 53 | 0 |
 | Security | 22 | 1 |
 | Other broken promises | 124 | 22 |
-| **All** | 436 | 23 |
+| **All** | 437 | 23 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -167,6 +167,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction](sql-median-of-a-hugeint-is-cut.md) | fixed | new |
 | [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | fixed | new |
+| [A subquery's struct is read as an outer table of its name, if another subquery reads that table past a column of that name](sql-member-is-read-as-an-outer-column.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
 | [Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's](sql-new-forms-differ-rarely.md) | fixed | new |

@@ -109,7 +109,8 @@ def test_the_maps_give_both_the_estimates_and_every_exact_use_of_an_aggregate(cl
         SELECT a.id, a.total, b.total AS before FROM totals a JOIN totals b ON b.item = a.item AND b.place = a.place - 1
         ORDER BY a.total - b.total, a.id LIMIT 500"""
     plan = cluster.run("explain", sql)
-    assert "for estimates" in plan and "TableScan: sales" not in plan, plan
+    assert "for estimates" in plan
+    assert "TableScan: sales" not in plan
     events = cluster.api.run(f"{sql} {between_cuts(2)}", every="10ms")
     assert estimates(events)
     assert final(events)["rows"] == oracle.run(sql).rows

@@ -39,7 +39,7 @@ def test_distinct_rows_are_sorted_by_a_selected_expression(judge, sql):
     beside_a_struct="""SELECT id FROM (SELECT id, k, {'k': k} AS pair FROM u) z
         WHERE EXISTS (SELECT 1 FROM (SELECT k + 1 AS z FROM t) q WHERE q.z = z.k)""",
     joined="SELECT t.id, y.id FROM t LEFT JOIN u y ON t.k = y.k AND y.id = (SELECT max(id) FROM u WHERE k = y.k)",
-    member_and_column="""SELECT id, (SELECT max(z.k) FROM (SELECT {'k': id + 50} AS z FROM t) q),
+    member_and_column="""SELECT id, (SELECT count(*) FROM (SELECT {'k': id + 50} AS z FROM t) q WHERE z.k > 50),
         (SELECT count(*) FROM (SELECT k AS z FROM t) q WHERE z = z.k) FROM u z""",
     through_an_alias="SELECT id, k + 1 AS next FROM u s WHERE EXISTS (SELECT 1 FROM t WHERE t.k = next)",
     two_levels_down="""SELECT id FROM u s
