@@ -19,6 +19,7 @@ from support.events import ENDINGS, Recording, parse_event
 
 # Time for every analyst to receive the start time and go back to sleep.
 COUNTDOWN_S = 0.5
+THREAD_START_S = 0.2
 # The real clients turn to the next node after 1.5 or 2 s of silence.
 FIRST_SILENCE_S = 2
 # Unlike them, an analyst here abandons its request. So it soon waits longer, or a slow submit could never end.
@@ -100,9 +101,13 @@ def _take_place(starting_line: StartBarrier) -> None:
 
 def _play_part(analyst: Analyst) -> tuple[list[tuple[Recording, float | None, float]], float]:
     start, cpu_before_s = _starting_line.wait(), time.process_time()
-    with ThreadPoolExecutor(max(1, len(analyst.asks))) as threads:
-        heard = list(threads.map(lambda ask: Conversation(analyst.apis, ask, start).hold(), analyst.asks))
-    return heard, time.process_time() - cpu_before_s
+    conversations, held = [Conversation(analyst.apis, ask, start) for ask in analyst.asks], {}
+    # An ask gets a thread only once it is due. A long script has more asks than the system allows threads.
+    with ThreadPoolExecutor(max(1, len(conversations))) as threads:
+        for conversation in sorted(conversations, key=lambda it: it.submitted):
+            time.sleep(max(0.0, conversation.submitted - THREAD_START_S - time.monotonic()))
+            held[conversation] = threads.submit(conversation.hold)
+    return [held[conversation].result() for conversation in conversations], time.process_time() - cpu_before_s
 
 
 class Conversation:
