@@ -7,7 +7,7 @@ no later query and cannot hide the queue behind it (no coordinated omission).
 import math
 import multiprocessing
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
 from contextlib import closing
 from dataclasses import dataclass, field, replace
 from http.client import HTTPException
@@ -27,6 +27,8 @@ BRIEF_TRIES = 3
 SILENCE_S = 5
 GIVE_UP_S = 600
 RETRY_AFTER_S = 1
+# A job that outlives its analyst's patience by this much is reported.
+HUNG_AFTER_S = 40
 
 Habit = Literal["waits", "stops", "vanishes"]
 """Whether the analyst waits for the exact answer, or cancels or disconnects once an estimate is usable."""
@@ -84,8 +86,10 @@ def play(analysts: list[Analyst], not_before: float = 0) -> tuple[list[Played], 
     """
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["bench.driver"])
-    with context.Pool(len(analysts), _take_place, (StartBarrier(context, len(analysts), not_before),)) as pool:
-        parts = pool.map(_play_part, analysts, chunksize=1)
+    starting_line = StartBarrier(context, len(analysts), not_before)
+    # This pool fails if one of its processes dies, where `multiprocessing.Pool` would wait for ever.
+    with ProcessPoolExecutor(len(analysts), context, _take_place, (starting_line,)) as pool:
+        parts = list(pool.map(_play_part, analysts))
     played = [
         Played(ask, *heard)
         for analyst, (part, _) in zip(analysts, parts, strict=True)
@@ -107,7 +111,16 @@ def _play_part(analyst: Analyst) -> tuple[list[tuple[Recording, float | None, fl
         for conversation in sorted(conversations, key=lambda it: it.submitted):
             time.sleep(max(0.0, conversation.submitted - THREAD_START_S - time.monotonic()))
             held[conversation] = threads.submit(conversation.hold)
+        _report_hung_jobs(held)
     return [held[conversation].result() for conversation in conversations], time.process_time() - cpu_before_s
+
+
+def _report_hung_jobs(held: dict["Conversation", Future]) -> None:
+    for conversation, holding in held.items():
+        deadline = conversation.submitted + min(conversation.ask.patience_s, GIVE_UP_S) + HUNG_AFTER_S
+        if wait([holding], max(0.0, deadline - time.monotonic())).not_done:
+            lines = conversation.recording.lines
+            print(f"A job has not ended: {[line[:200] for line in lines[:1] + lines[-1:]]}", flush=True)
 
 
 class Conversation:
