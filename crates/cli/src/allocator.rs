@@ -33,10 +33,12 @@ const LEAST_BUDGET_FOR_THREAD_HEAPS: ByteSize = ByteSize::mib(256);
 /// The blocks that threads keep for reuse pin pages that a smaller budget may need back.
 const LEAST_BUDGET_FOR_RECENT_BLOCKS: ByteSize = ByteSize::gib(2);
 
-/// From three quarters of the budget up to seven eighths, one part in this many is kept as large spare blocks. A smaller
-/// budget cannot afford enough of them for a chunk.
+/// From three quarters of the budget up to seven eighths, one part in this many is kept as large spare blocks,
 const SPARE_BLOCKS_SHARE: u64 = 32;
-const LEAST_BUDGET_FOR_SPARE_BLOCKS: ByteSize = ByteSize::gib(1);
+/// and at least this much, which is enough for a chunk.
+const SPARE_BLOCKS_MIN: ByteSize = ByteSize::mib(32);
+/// A smaller budget cannot afford that.
+const LEAST_BUDGET_FOR_SPARE_BLOCKS: ByteSize = ByteSize::mib(512);
 
 /// The allocator reads this before `main` begins, and never again.
 // Huge pages are off by default below `LEAST_BUDGET_FOR_HUGE_PAGES`, since they took an idle node to 109 MiB against 48
@@ -82,7 +84,8 @@ pub fn share_one_heap_if_small(budget: ByteSize) {
 pub fn keep_within(budget: ByteSize) -> Result<()> {
     let resident = ResidentMemory::of_this_process()?;
     let near_bytes = budget.as_u64() / 4 * 3;
-    let (full_bytes, spare_blocks_bytes) = (budget.as_u64() / 8 * 7, (budget.as_u64() / SPARE_BLOCKS_SHARE) as usize);
+    let full_bytes = budget.as_u64() / 8 * 7;
+    let spare_blocks_bytes = (budget.as_u64() / SPARE_BLOCKS_SHARE).max(SPARE_BLOCKS_MIN.as_u64()) as usize;
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     if budget >= LEAST_BUDGET_FOR_RECENT_BLOCKS {
         recent_blocks::enable();
