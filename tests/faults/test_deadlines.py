@@ -195,14 +195,8 @@ def test_a_job_whose_stages_take_4_s_is_refreshed_every_10(folder, stage_s):
         assert max(client.waits()[1:]) <= REFRESH_S, client.waits()
 
 
-#: It cannot be strict, since a faster machine keeps both promises.
-LATE_UNDER_FULL_LOAD = pytest.mark.xfail(
-    reason="journal/bugs/jobs-answers-are-late-under-80-analysts.md", raises=AssertionError, strict=False
-)
-
-
 @pytest.mark.measured(heavy=True)
-@pytest.mark.parametrize("analysts", [pytest.param(80, marks=LATE_UNDER_FULL_LOAD), 0], ids=["80 analysts", "control"])
+@pytest.mark.parametrize("analysts", [80, 0], ids=["80 analysts", "control"])
 def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts):
     """Sixteen nodes share four cores, with no fault. An answer costs a heavy job 0.3 s, so there is time for all."""
     firstlight = Firstlight()

@@ -124,6 +124,11 @@ impl Members {
         Placement::new(staying.map(|member| (member.id.seat, member.threads)))
     }
 
+    /// The memory that the members have for jobs' state, which is about half of all that they have.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        self.iter().map(|member| member.memory_bytes / 2).sum()
+    }
+
     /// The members that are draining.
     pub(crate) fn leaving(&self) -> Vec<NodeId> {
         self.iter().filter(|member| member.is_leaving).map(|member| member.id).collect()

@@ -37,8 +37,10 @@ const PAUSE_PER_POLL: u32 = 20;
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(15);
 
-/// How often a coordinator looks for a stored cancel of which no message has told it.
+/// How often a coordinator looks for a stored cancel of which no message has told it. It waits this long for each job
+/// that its node coordinates, up to the maximum.
 const CANCEL_CHECK_PERIOD: Duration = Duration::from_secs(1);
+const CANCEL_CHECK_PERIOD_MAX: Duration = Duration::from_secs(4);
 
 /// How long an exact answer waits for the check of its files before its clients are told why.
 const FILE_CHECK_NOTICE_AFTER: Duration = Duration::from_secs(2);
@@ -215,6 +217,7 @@ impl CoordinatorDriver {
     fn on_members(&mut self) {
         let members = self.runner.membership.members();
         self.coordinator.on_members(members.sorted_ids());
+        self.coordinator.on_cluster_memory(members.state_bytes());
         self.coordinator.on_leaving(&members.leaving());
         self.coordinator.on_other_build(members.successor_in_larger_build(self.job.id));
         self.watch.set_nodes(self.coordinator.watched());
@@ -237,9 +240,12 @@ impl CoordinatorDriver {
 
     fn await_stored_cancel(&mut self) {
         let (records, job) = (self.runner.records.clone(), self.job.id);
+        let coordinators = self.runner.waitlist.coordinators.clone();
         self.pending_actions.push(Box::pin(async move {
             loop {
-                sleep(CANCEL_CHECK_PERIOD).await;
+                let jobs = coordinators.count().max(1) as u32;
+                sleep((CANCEL_CHECK_PERIOD * jobs).min(CANCEL_CHECK_PERIOD_MAX)).await;
+                let _turn = records.routine_check().await;
                 if records.is_cancelled(job).await.is_ok_and(|is_cancelled| is_cancelled) {
                     return ActionOutcome::Cancelled;
                 }

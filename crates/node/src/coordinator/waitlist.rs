@@ -57,9 +57,8 @@ impl WaitlistDriver {
     /// Acts under the lock, so that an older message never overtakes a newer one.
     fn poll(&self, waitlist: &mut Waitlist) {
         let (members, health) = (self.membership.members(), self.health.current());
-        // About half of a node's memory is for jobs' state.
-        let state_bytes = members.iter().map(|member| member.memory_bytes / 2).sum();
-        let cluster = ClusterView { members: members.sorted_ids(), health: &health, state_bytes };
+        let cluster =
+            ClusterView { members: members.sorted_ids(), health: &health, state_bytes: members.state_bytes() };
         for action in waitlist.poll(self.clock.now(), cluster) {
             match action {
                 WaitlistAction::Send(to, message) => self.exchange.send(to, encode(&Message::Waitlist(message))),

@@ -295,7 +295,8 @@ impl Follower {
         let look_period = self.node.health.current().timeouts().suspect_recheck;
         loop {
             let Ok(update) = timeout(look_period, feed.next()).await else {
-                if self.failover.take_recheck(self.node.clock.now(), &self.node.health.current())
+                if !self.is_all_well()
+                    && self.failover.take_recheck(self.node.clock.now(), &self.node.health.current())
                     && let Some(stored) = self.node.records.job_state(self.job.id).await?
                 {
                     if self.failover.is_left_behind(self.node.clock.now(), &stored.value, &self.node.health.current()) {
@@ -333,6 +334,16 @@ impl Follower {
                 }
             }
         }
+    }
+
+    /// Whether a quiet feed needs no check: this node reaches the store, and the coordinator has a lease and answers. If that
+    /// has been deposed, its next write ends the feed. Most jobs of a busy cluster are quiet for seconds at a time.
+    fn is_all_well(&self) -> bool {
+        let Followers { records, membership, health, .. } = &self.node;
+        let health = health.current();
+        records.has_stored_within(health.timeouts().recheck)
+            && health.hears_all()
+            && membership.members().sorted_ids().binary_search(&self.failover.coordinator()).is_ok()
     }
 
     /// Sends, from the shared store, the published windows that the client does not have yet.

@@ -280,7 +280,7 @@ impl Planner {
         let plan = async |skip_planning_sample, skip_constants| {
             let request = Request { skip_planning_sample, skip_constants, ..request.clone() };
             let (latest, store_waits) = (latest.clone(), store_waits.clone());
-            let turn = self.turns.turn(&self.pool, &request.user, may_wait).await;
+            let turn = self.turns.turn(&self.pool, &request.user, request.submitted, may_wait).await;
             let priority = turn.priority();
             let task = move || {
                 turn.run(|| budget::within(PLANNING_TIME_MAX, || planner(&request, &latest)))?.ok_or_else(too_large)?
@@ -340,7 +340,7 @@ impl QueryPlanner for Planner {
     async fn sources(&self, user: &str, sql: String) -> Result<(Vec<String>, Option<WindowCall>), Failure> {
         let statement = Statement::new(user, &sql);
         // Even parsing runs on the pool, and under quarantine: a hostile statement can be slow, or overflow the stack.
-        let turn = self.turns.turn(&self.pool, user, false).await;
+        let turn = self.turns.turn(&self.pool, user, Utc::now(), false).await;
         let (priority, account) = (turn.priority(), statement.account(&self.pool, None));
         let parsing = self.pool.run_task(priority, account, move || turn.run(|| sql::sources(&sql)));
         statement.unless_quarantined(&self.records, parsing).await

@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use chrono::{DateTime, Utc};
 use firstlight_compute::budget::thread_time;
 use firstlight_model::JobId;
 use parking_lot::Mutex;
@@ -37,7 +38,7 @@ pub(super) struct Turn {
 
 impl PlanningTurns {
     /// Waits until `user` may queue a task on the pool, or start one that `may_wait` for an object store.
-    pub(super) async fn turn(&self, pool: &Pool, user: &str, may_wait: bool) -> Turn {
+    pub(super) async fn turn(&self, pool: &Pool, user: &str, submitted: DateTime<Utc>, may_wait: bool) -> Turn {
         // A second task for each thread is ready when the first ends, so a burst need not wait for chunks.
         let new = || Arc::new(Semaphore::new(if may_wait { WAITING_TASKS_MAX } else { 2 * pool.threads().max(2) }));
         let places = self.0.lock().entry((user.to_owned(), may_wait)).or_insert_with(new).clone();
@@ -46,7 +47,7 @@ impl PlanningTurns {
         while may_wait && pool.is_over_share(&account_of(user, may_wait)) && pool.busy_threads() == pool.threads() {
             sleep(POLL_PERIOD).await;
         }
-        let id = pool.register_planning(&account_of(user, may_wait));
+        let id = pool.register_planning(&account_of(user, may_wait), submitted);
         Turn { pool: pool.clone(), id, unmetered_since: None, may_wait, _place: place }
     }
 }

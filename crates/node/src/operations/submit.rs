@@ -134,13 +134,15 @@ impl Submitter {
         if is_refused && (!may_repeat || self.records.plan_without_text(id).await?.is_none()) {
             return Err(SubmitError::Overloaded);
         }
+        // A rush may swamp a slow node while its own submits are still being planned. Those are not refused.
+        let arrived_in_overload = self.planner.pool.is_swamped();
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
             let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission)));
             let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
-            if self.planner.pool.refuses_large_job() && JobSpec::from(&planned.plan).is_large() {
+            if arrived_in_overload && self.planner.pool.refuses_large_job() && JobSpec::from(&planned.plan).is_large() {
                 return Err(SubmitError::Overloaded);
             }
             self.outputs.prepare(id, &planned.plan).await?;

@@ -9,6 +9,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
+use chrono::{DateTime, Utc};
 use firstlight_compute::budget::Budget;
 use firstlight_model::{Failure, JobId, Plan, vital};
 use firstlight_protocol::{Class, Demand, Priority, RunQueue};
@@ -70,7 +71,7 @@ impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
         let mut queue = RunQueue::new(threads as u32);
         for (job, class) in [(UNREGISTERED, Class::Finishing), (UNREGISTERED_AT_FIRST, Class::Opening)] {
-            queue.register(job, "");
+            queue.register(job, "", 0);
             // With no width, what earlier tasks have cost does not count against the next.
             queue.set_demand(job, Demand { width: 0, ..Demand::of_tasks(class) });
         }
@@ -175,14 +176,14 @@ impl Pool {
     /// Adds a job to the run queue. It is given no thread for chunks until [`Pool::set_demand`] says that it has one.
     pub(crate) fn register(&self, job: JobId, plan: &Plan, chunk_source: Arc<dyn ChunkSource>) {
         let mut state = self.0.state.lock();
-        state.queue.register(job, &plan.user);
+        state.queue.register(job, &plan.user, order_of(plan.submitted));
         state.chunk_sources.insert(job, chunk_source);
     }
 
     /// Adds one of `user`'s planning tasks to the run queue, as a job with no chunks. Returns its id there.
-    pub(crate) fn register_planning(&self, user: &str) -> JobId {
+    pub(crate) fn register_planning(&self, user: &str, submitted: DateTime<Utc>) -> JobId {
         let id = JobId(rand::random());
-        self.0.state.lock().queue.register(id, user);
+        self.0.state.lock().queue.register(id, user, order_of(submitted));
         id
     }
 
@@ -194,6 +195,11 @@ impl Pool {
     /// See [`RunQueue::is_over_share`].
     pub(crate) fn is_over_share(&self, user: &str) -> bool {
         self.0.state.lock().queue.is_over_share(user)
+    }
+
+    /// See [`RunQueue::is_swamped`].
+    pub(crate) fn is_swamped(&self) -> bool {
+        self.0.state.lock().queue.is_swamped()
     }
 
     /// See [`RunQueue::is_swamped_by`].
@@ -261,6 +267,11 @@ impl Pool {
         drop(state);
         THREAD_ROLE.set(ThreadRole::External);
     }
+}
+
+/// A submit's place in the run queue. One that is dated by a fast clock does not wait behind those that come after it.
+fn order_of(submitted: DateTime<Utc>) -> u64 {
+    submitted.min(Utc::now()).timestamp_micros() as u64
 }
 
 /// Ends the current step of a task, and queues its next step behind whatever else is waiting.
@@ -353,7 +364,7 @@ mod tests {
         let [answering, stalled] = [JobId(1), JobId(2)];
         for job in [answering, stalled] {
             let mut state = pool.0.state.lock();
-            state.queue.register(job, "ann");
+            state.queue.register(job, "ann", job.0);
             state.queue.set_demand(job, Demand::of_tasks(Class::Finishing));
             state.chunk_sources.insert(job, Arc::new(NoChunks));
         }

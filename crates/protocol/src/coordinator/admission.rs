@@ -20,6 +20,10 @@ const OPENING_COST_MAX: Duration = Duration::from_secs(2);
 /// and for no longer than this. Under overload, the costliest openings so join the queue.
 const OPENING_AGE_MAX: Duration = REFRESH_MAX.saturating_mul(2);
 
+/// An opening may hold one part in this many of the memory that the cluster has for state. With more, it is admitted by
+/// memory, as a job that is finishing is.
+const OPENING_MEMORY_PARTS: u64 = 8;
+
 /// Large output is merged, sent and merged again, so it costs about this many times its mapping.
 const LARGE_OUTPUT_COST: u32 = 4;
 
@@ -43,6 +47,8 @@ pub(super) struct Admission {
     started: Time,
     /// How many chunks the job's next useful answer should need.
     goal: u32,
+    /// The most state that the job may hold while it opens.
+    opening_bytes_max: u64,
     /// When the job stopped opening.
     opened_at: Option<Time>,
     place: Option<u32>,
@@ -69,6 +75,7 @@ impl Admission {
             spec,
             started,
             goal,
+            opening_bytes_max: u64::MAX,
             opened_at,
             place,
             agreed_at,
@@ -83,6 +90,10 @@ impl Admission {
     /// What the job's ticket should say, if it should have one.
     pub(super) fn need(&self) -> Option<Need> {
         self.need
+    }
+
+    pub(super) fn on_cluster_memory(&mut self, state_bytes: u64) {
+        self.opening_bytes_max = state_bytes / OPENING_MEMORY_PARTS;
     }
 
     pub(super) fn on_place(&mut self, place: u32) {
@@ -162,10 +173,11 @@ impl Admission {
         if is_fresh && is_busy && state.horizon.is_some() && peers.outsiders() >= LINGER_FROM_NODES {
             return None;
         }
-        let state_bytes: u64 = peers.reports().map(|(_, report)| report.state_bytes).sum();
         // State grows at most in proportion to what is read.
-        let at_the_end =
-            state_bytes.checked_div(read).map_or(u64::MAX, |it| it.saturating_mul(self.spec.scan.len().into()));
+        let at_the_end = forecast
+            .state_bytes
+            .checked_div(read)
+            .map_or(u64::MAX, |it| it.saturating_mul(self.spec.scan.len().into()));
         let has_begun = is_finishing || self.need.is_some_and(|need| need.has_begun);
         self.need = Some(Need {
             work_left,
@@ -191,7 +203,8 @@ impl Admission {
         let is_narrowing = self.spec.has_intervals && matches!(self.verdict, Some(Verdict::Imprecise { .. }));
         let is_large_and_exact = forecast.has_large_output && self.goal >= self.spec.scan.len() && !is_narrowing;
         let is_cheap = !is_large_and_exact && work_left <= OPENING_COST_MAX;
-        awaits_first_estimate || is_cheap && now - self.started < OPENING_AGE_MAX
+        let fits = forecast.state_bytes <= self.opening_bytes_max;
+        awaits_first_estimate || is_cheap && fits && now - self.started < OPENING_AGE_MAX
     }
 }
 
@@ -199,6 +212,8 @@ impl Admission {
 struct Forecast {
     chunks_mapped: u64,
     has_large_output: bool,
+    /// What the job's reducers hold now.
+    state_bytes: u64,
     /// How long one more chunk takes of all the nodes that the job can use.
     per_chunk: Duration,
 }
@@ -213,7 +228,9 @@ impl Forecast {
         }
         let nodes = (peers.count() as u64).min(spec.scan.maps().into()).min(spec.scan.len().into());
         let cost = time * if has_large_output { LARGE_OUTPUT_COST } else { 1 };
-        Forecast { chunks_mapped, has_large_output, per_chunk: cost.div_f64((chunks_mapped * nodes).max(1) as f64) }
+        let per_chunk = cost.div_f64((chunks_mapped * nodes).max(1) as f64);
+        let state_bytes = peers.reports().map(|(_, report)| report.state_bytes).sum();
+        Forecast { chunks_mapped, has_large_output, state_bytes, per_chunk }
     }
 
     fn time_for(&self, chunks: u64) -> Duration {
@@ -226,5 +243,30 @@ pub(super) fn first_phase(spec: &JobSpec) -> Phase {
     match spec.needs_admission() {
         true => Phase::Opening { goal: if spec.has_intervals { 0 } else { spec.scan.len() } },
         false => Phase::Finishing,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Report;
+    use crate::coordinator::fixtures::{at, batch_spec, node, peers, stored_writer};
+
+    #[test]
+    fn an_opening_that_holds_much_of_the_memory_asks_for_a_turn_but_not_before_its_first_estimate() {
+        let asks = |state_bytes, has_estimate| {
+            let spec = Arc::new(JobSpec { has_intervals: true, ..batch_spec() });
+            let (mut writer, mut peers) = (stored_writer(&spec), peers());
+            writer.edit().phase = first_phase(&spec);
+            peers.on_report(at(1), node(0), Report { number: 1, state_bytes, ..Report::default() });
+            let mut admission = Admission::new(at(0), spec, writer.state());
+            admission.on_cluster_memory(800);
+            if has_estimate {
+                admission.on_answered(at(2), Verdict::Imprecise { doublings: 1 }, writer.state());
+            }
+            admission.choose_phase(at(3), writer.state(), &peers);
+            admission.need().is_some()
+        };
+        assert_eq!([asks(100, true), asks(101, true), asks(101, false)], [false, true, false]);
     }
 }

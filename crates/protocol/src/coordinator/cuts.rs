@@ -123,7 +123,7 @@ impl CutAdvancer {
         self.unrecorded = Some(verdict);
         self.is_lagging = self.spec.continuous.is_some() && now - self.last_answered > self.spec.every + STARVED_AFTER;
         self.last_answered = now;
-        self.urging.on_answered(now, after_recovery);
+        self.urging.on_answered(now, effort, after_recovery);
         self.size.on_answered(commit.cut.chunk_count(), effort);
         // The first answer also waited for the constant stages, which are not run again.
         let pauses = self.spec.runs_stages_at(commit) && commit.seq > 1;

@@ -169,6 +169,11 @@ impl Coordinator {
         self.peers.on_members(members);
     }
 
+    /// The members have this much memory for jobs' state, in all.
+    pub fn on_cluster_memory(&mut self, state_bytes: u64) {
+        self.admission.on_cluster_memory(state_bytes);
+    }
+
     /// These members are draining, and should be relieved of all their tasks.
     pub fn on_leaving(&mut self, leaving: &[NodeId]) {
         self.peers.on_leaving(leaving);

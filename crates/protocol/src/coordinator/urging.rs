@@ -17,7 +17,7 @@ const QUEUED_GAP_MIN: Duration = Duration::from_secs(2);
 /// Each place adds this much, so that a long queue's refreshes fit their share,
 const GAP_PER_PLACE: Duration = Duration::from_millis(100);
 /// up to this.
-const QUEUED_GAP_MAX: Duration = Duration::from_secs(5);
+const QUEUED_GAP_MAX: Duration = Duration::from_secs(4);
 
 /// However long its refreshes take, a queued job rests for this long between them.
 const REST_MIN: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ pub(super) struct Urging {
     /// Whether the last answer only ended a recovery, so that clients have waited long enough already.
     follows_a_recovery: bool,
     place: u32,
-    /// How long the last answer took from the first urging for it.
+    /// How long an answer has lately taken from the first urging for it.
     turnaround: Duration,
     first_urged_at: Option<Time>,
     urged: BTreeSet<MapTaskId>,
@@ -46,8 +46,10 @@ impl Urging {
         Urging { answered_at: now, follows_a_recovery, place, turnaround, first_urged_at, urged, retry_at: now }
     }
 
-    pub(super) fn on_answered(&mut self, now: Time, after_recovery: bool) {
-        let turnaround = now - self.first_urged_at.unwrap_or(now);
+    /// An answer has been made, `effort` after its cut.
+    pub(super) fn on_answered(&mut self, now: Time, effort: Duration, after_recovery: bool) {
+        // An answer that needed no urging does not show how long the next would wait for a chunk.
+        let turnaround = self.first_urged_at.map_or(self.turnaround.max(effort), |urged_at| now - urged_at);
         *self = Urging { follows_a_recovery: after_recovery, place: self.place, turnaround, ..Urging::new(now) };
     }
 
@@ -94,5 +96,23 @@ impl Urging {
             self.retry_at = now + RETRY_PERIOD;
             actions.push(CoordinatorAction::Collect { to: task.node, map_task: task.id, must_map: true });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::coordinator::fixtures::{at, batch_spec, stored_writer};
+
+    #[test]
+    fn a_queued_job_is_urged_earlier_by_what_its_answers_take_even_if_the_last_needed_no_urging() {
+        let mut writer = stored_writer(&Arc::new(batch_spec()));
+        writer.edit().phase = Phase::Queued;
+        let mut urging = Urging::new(at(0));
+        urging.on_place(100);
+        urging.on_answered(at(10_000), at(1500), false);
+        assert_eq!([12_499, 12_500].map(|now| urging.is_due(at(now), writer.state())), [false, true]);
     }
 }

@@ -144,6 +144,11 @@ impl Health {
         self.unanswering.contains(&node) || self.is_suspected(node)
     }
 
+    /// Whether no peer is suspected, or late to reply to a ping for the sake of a client's stream.
+    pub fn hears_all(&self) -> bool {
+        self.unanswering.is_empty() && self.suspects().next().is_none()
+    }
+
     /// Whether anything has come since `time` from `coordinator`, which one of this node's clients follows.
     pub(crate) fn has_heard_since(&self, coordinator: NodeId, time: Time) -> bool {
         self.heard_at.get(&coordinator).is_some_and(|&heard_at| heard_at >= time)

@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | `coordinator::admission` | a job | its [`Phase`], and its forecast of cost |
 //! | `places`, `waitlist` | the cluster | which jobs finish now, and when a submit is refused |
-//! | `classes`, `entry`, `tasks`, `run_queue` | a node | what the next free thread runs |
+//! | `classes`, `entry`, `seniority`, `tasks`, `run_queue` | a node | what the next free thread runs |
 //! | `pressure` | a node | whether it is overloaded |
 //!
 //! Invariant: all of this affects only speed. `docs/operations.md` states the policy for operators.
@@ -17,6 +17,7 @@ mod entry;
 mod places;
 mod pressure;
 mod run_queue;
+mod seniority;
 mod tasks;
 #[cfg(test)]
 mod tests;

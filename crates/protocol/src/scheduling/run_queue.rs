@@ -1,6 +1,6 @@
 //! All the work that waits for one node's compute threads.
 //!
-//! [`Class`] decides between kinds of work. Openings go to the cheapest and the oldest by halves, and among refreshes the earliest
+//! [`Class`] decides between kinds of work. Openings go to the cheapest, but for a share to the oldest, and among refreshes the earliest
 //! deadline. In the other classes jobs take equal turns. The queue's only clock is the time that it has been charged, so
 //! it stands still on an idle node.
 
@@ -12,14 +12,8 @@ use firstlight_model::JobId;
 use super::classes::{Class, Floors, RefreshDebt};
 use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
 use super::pressure::{CROWD, Pressure};
+use super::seniority::Seniority;
 use super::tasks::Priority;
-
-/// The oldest opening has half of the openings' time once it is this old. By cost alone, the costliest would wait for a
-/// moment with no other opening, which on a busy node may never come.
-const OLD_OPENING_AGE: Duration = Duration::from_millis(400);
-
-/// The oldest opening saves up, or owes, at most this much of its half.
-const OLD_OPENING_BALANCE_MAX_S: f64 = 0.02;
 
 /// A user whose openings have taken half of the node, and this much more, goes behind the other users.
 const USER_BURST: Duration = Duration::from_secs(1);
@@ -53,15 +47,13 @@ pub struct RunQueue<E> {
     threads: u32,
     quick: VecDeque<E>,
     jobs: BTreeMap<JobId, JobEntry<E>>,
-    arrivals: u64,
     /// The jobs that have work in each class, with their users.
     waiting: [BTreeSet<(SortKey, JobId, usize)>; Class::ALL.len()],
     /// The virtual time of the job that each class served last.
     turns: [Duration; Class::ALL.len()],
     floors: Floors,
     refresh_debt: RefreshDebt,
-    /// The opening that was last found to be the oldest, and the seconds that such openings are owed.
-    oldest_opening: (Option<JobId>, f64),
+    seniority: Seniority,
     users: BTreeMap<String, usize>,
     /// When each user's half of the node will have paid for their openings, as in a leaky bucket.
     paid_at: Vec<Duration>,
@@ -78,12 +70,11 @@ impl<E> RunQueue<E> {
             threads,
             quick: VecDeque::new(),
             jobs: BTreeMap::new(),
-            arrivals: 0,
             waiting: Default::default(),
             turns: Default::default(),
             floors: Floors::default(),
             refresh_debt: RefreshDebt::default(),
-            oldest_opening: (None, 0.0),
+            seniority: Seniority::default(),
             users: BTreeMap::new(),
             paid_at: Vec::new(),
             now: Duration::ZERO,
@@ -92,12 +83,12 @@ impl<E> RunQueue<E> {
         }
     }
 
-    /// Adds a job of `user`'s. Until its demand is set, it is opening and has no chunk.
-    pub fn register(&mut self, job: JobId, user: &str) {
+    /// Adds a job of `user`'s. Until its demand is set, it is opening and has no chunk. Jobs that are otherwise equal go
+    /// in the order of `submitted`, which may be in any unit, so that all nodes work on the same one.
+    pub fn register(&mut self, job: JobId, user: &str, submitted: u64) {
         let user = *self.users.entry(user.to_owned()).or_insert(self.paid_at.len());
         self.paid_at.resize(self.users.len(), Duration::ZERO);
-        self.arrivals += 1;
-        self.jobs.entry(job).or_insert_with(|| JobEntry::new(user, self.threads, self.arrivals, self.now));
+        self.jobs.entry(job).or_insert_with(|| JobEntry::new(user, self.threads, submitted, self.now));
     }
 
     /// Removes a job. Its queued tasks still run, if only to find that they have been cancelled.
@@ -213,9 +204,7 @@ impl<E> RunQueue<E> {
         self.refresh_debt.charge(class.is_for_answers() && own_class != Class::Continuous && displaces, time);
         if class == Class::Opening {
             self.paid_at[user] = (self.paid_at[user].max(self.now - time) + 2 * time).min(self.now + 4 * USER_BURST);
-            let (oldest, owed_s) = &mut self.oldest_opening;
-            *owed_s += time.as_secs_f64() * (0.5 - f64::from(*oldest == Some(job)));
-            *owed_s = owed_s.clamp(-OLD_OPENING_BALANCE_MAX_S, OLD_OPENING_BALANCE_MAX_S);
+            self.seniority.charge(job, time);
         }
         let jobs = self.batch_jobs().take(CROWD).count();
         self.pressure.charge(time, jobs, class == Class::Opening, is_queued && class.is_for_answers());
@@ -234,6 +223,11 @@ impl<E> RunQueue<E> {
     /// The share of the node's recent work that went to refreshing queued jobs.
     pub fn queued_refresh_share(&self) -> f64 {
         self.pressure.queued_refresh_share
+    }
+
+    /// Whether new jobs keep arriving faster than the node can finish them.
+    pub fn is_swamped(&self) -> bool {
+        self.pressure.is_swamped()
     }
 
     /// Whether new jobs keep arriving faster than the node can finish them, and `user` has some here already.
@@ -283,10 +277,9 @@ impl<E> RunQueue<E> {
     fn owed_old_opening(&mut self) -> Option<JobId> {
         let openings = self.waiting[Class::Opening as usize].iter().filter(|&&(.., user)| !self.is_overdrawn(user));
         let is_first_waiting = openings.clone().next()?.0.cost < FIRST_ESTIMATE_RANKS;
-        let oldest = openings.min_by_key(|(key, ..)| key.arrival).map(|&(_, job, _)| job);
-        let oldest = oldest.filter(|job| self.now - self.jobs[job].arrived_at >= OLD_OPENING_AGE);
-        self.oldest_opening.0 = oldest;
-        oldest.filter(|_| !is_first_waiting && self.oldest_opening.1 > 0.0)
+        let ages = openings.map(|&(key, job, _)| (key.arrival, job, self.now - self.jobs[&job].arrived_at));
+        self.seniority = self.seniority.among(ages);
+        self.seniority.owed_job().filter(|_| !is_first_waiting)
     }
 
     fn next_of(&mut self, class: Class) -> Option<WorkItem<E>> {

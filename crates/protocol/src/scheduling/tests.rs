@@ -27,7 +27,7 @@ fn refreshing() -> Demand {
 fn busy_with<E>(jobs: &[(&str, Demand)]) -> RunQueue<E> {
     let mut queue = RunQueue::new(1);
     for (job, &(user, demand)) in (0..).map(JobId).zip(jobs) {
-        queue.register(job, user);
+        queue.register(job, user, job.0);
         queue.set_demand(job, demand);
     }
     queue
@@ -75,6 +75,27 @@ fn a_first_estimate_goes_before_cheaper_later_ones_and_those_share_with_the_olde
     let mut queue = busy_with(&jobs);
     assert_eq!(shares(&mut queue, 400), [0, 0, 100]);
     assert!(matches!(shares(&mut queue, 1000), [48..=53, 0, 47..=52]));
+}
+
+#[test]
+fn the_oldest_opening_has_less_the_more_are_old() {
+    let users = Vec::from_iter((0..20).map(|number| format!("user{number}")));
+    let later = |forecast_ms| Demand { has_estimate: true, ..opening(forecast_ms, 1) };
+    let mut jobs = Vec::from_iter(users.iter().map(|user| (user.as_str(), later(0))));
+    jobs[0].1 = later(1_000_000);
+    let mut queue = busy_with(&jobs);
+    shares::<2>(&mut queue, 1000);
+    assert_eq!(shares(&mut queue, 5000), [10, 90]);
+}
+
+#[test]
+fn equal_openings_go_in_the_order_of_their_submits_wherever_they_arrive_first() {
+    let mut queue = RunQueue::new(1);
+    for (job, submitted) in [(JobId(0), 2), (JobId(1), 1)] {
+        queue.register(job, "ann", submitted);
+        queue.set_demand(job, mapping(Opening));
+    }
+    assert_eq!(shares(&mut queue, 40), [0, 100]);
 }
 
 #[test]
@@ -171,7 +192,7 @@ fn continuous_jobs_are_no_crowd() {
 fn a_swamped_node_takes_all_the_panels_of_a_dashboard() {
     let mut queue = busy_with(&[("bob", mapping(Opening)); 80]);
     shares::<1>(&mut queue, 8000);
-    (80..90).for_each(|job| queue.register(JobId(job), "ann"));
+    (80..90).for_each(|job| queue.register(JobId(job), "ann", job));
     shares::<1>(&mut queue, 500);
     assert_eq!(["ann", "bob"].map(|user| queue.is_swamped_by(user)), [false, true]);
     shares::<1>(&mut queue, 500);

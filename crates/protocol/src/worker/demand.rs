@@ -6,8 +6,11 @@ use firstlight_model::NodeId;
 
 use super::{AwaitedMapping, MapPriority, Worker};
 use crate::health::peers::NARROW_NODES_MAX;
-use crate::spec::{PLANNED_GAP, STARVED_AFTER};
+use crate::spec::STARVED_AFTER;
 use crate::{Assignment, Class, Demand, Phase, Time, Urgency};
+
+/// An answer is overdue once clients have waited this long. On a crowded node its remaining steps then still take seconds.
+const OVERDUE_AFTER: Duration = Duration::from_millis(4500);
 
 /// The wait for a job's next answer, carried forward by this node's clock from the latest assignment.
 #[derive(Default)]
@@ -83,7 +86,7 @@ impl<D: Clone> Worker<D> {
         // A wide job's mappers are not told of each answer, and most answers do not wait for them.
         let is_on_the_way =
             assignment.commit.is_some() || assignment.phase == Phase::Queued || awaited != AwaitedMapping::Nothing;
-        if waited >= PLANNED_GAP && is_on_the_way && !assignment.is_unwatched {
+        if waited >= OVERDUE_AFTER && is_on_the_way && !assignment.is_unwatched {
             Urgency::Overdue
         } else if waited >= STARVED_AFTER || matches!(class, Class::Background | Class::Continuous) {
             Urgency::Due

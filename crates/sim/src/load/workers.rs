@@ -45,7 +45,7 @@ impl Cluster {
         self.machine(node)
             .jobs
             .insert(id, JobOnNode { worker, question, reducers, is_loaded: false, merged_chunks: BTreeMap::new() });
-        self.machine(node).thread.queue.register(id, &user);
+        self.machine(node).thread.queue.register(id, &user, id.0);
         self.tell_worker(node, id, |_, _| ());
         self.compute(node, Priority::Answer(id), LOAD_TIME, move |cluster| {
             cluster.machine(node).jobs.entry(id).and_modify(|job| job.is_loaded = true);

@@ -15,8 +15,8 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::archive::CachedLines;
@@ -120,6 +120,9 @@ pub(crate) struct JobRecords {
     /// The jobs whose hints may name this node.
     pub(super) own_jobs: Mutex<BTreeSet<JobId>>,
     pub(super) running: RunningCount,
+    routine_checks: Semaphore,
+    /// When this node last stored the state of any job.
+    stored_at: Mutex<Option<Instant>>,
     pub(super) cached_lines: CachedLines,
     pub(super) referrals: watch::Receiver<Snapshot>,
     pub(super) crashes: watch::Receiver<Snapshot>,
@@ -143,10 +146,18 @@ impl JobRecords {
             quota,
             own_jobs: Mutex::default(),
             running: RunningCount::default(),
+            routine_checks: Semaphore::new(1),
+            stored_at: Mutex::default(),
             cached_lines: CachedLines::default(),
             referrals,
             crashes,
         })
+    }
+
+    /// The turn for a read that only guards against a lost message. Every job makes those on each of its nodes, above all
+    /// while the store is slow. One at a time, they cannot keep it so.
+    pub(crate) async fn routine_check(&self) -> SemaphorePermit<'_> {
+        self.routine_checks.acquire().await.expect("the semaphore is never closed")
     }
 
     pub(crate) fn store(&self) -> &SharedStore {
@@ -354,7 +365,10 @@ impl JobRecords {
         };
         loop {
             match attempt().await {
-                Ok(version) => return Ok(version),
+                Ok(version) => {
+                    *self.stored_at.lock() = Some(Instant::now());
+                    return Ok(version);
+                }
                 Err(failure) if is_too_large(&failure) => {
                     // The job's failure is stored next, and might be refused too.
                     sleep(RETRY_PAUSE).await;
@@ -364,6 +378,11 @@ impl JobRecords {
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Whether the metadata store has taken a job state from this node within the last `period`.
+    pub(crate) fn has_stored_within(&self, period: Duration) -> bool {
+        self.stored_at.lock().is_some_and(|at| at.elapsed() < period)
     }
 
     /// Deletes the checkpoints that ended jobs still have. A reducer may write one before it hears of its job's end.

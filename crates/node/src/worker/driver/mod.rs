@@ -87,7 +87,7 @@ struct DriverState {
     demand: Demand,
     /// The revision of the assignment at the last tick.
     revision: u64,
-    /// When the job was last known to be running, from a new revision or from the store.
+    /// When the job was last known to be running, from a new revision or from the store. `MAX` while a check is wanted.
     end_checked_at: Time,
     /// Events that come before this share one poll. See [`REDUCERS_POLLED_AT_ONCE`].
     next_poll: Time,
@@ -260,9 +260,9 @@ impl WorkerDriver {
         if std::mem::replace(&mut state.revision, revision) != revision {
             state.end_checked_at = now;
             self.is_left_behind.store(false, Relaxed);
-        } else if now - state.end_checked_at > END_CHECK_PERIOD {
-            state.end_checked_at = now;
-            self.spawn(self.clone().end_if_over());
+        } else if now.saturating_sub(state.end_checked_at) > END_CHECK_PERIOD {
+            state.end_checked_at = Time::MAX;
+            self.spawn(self.clone().check_for_end());
         }
         state.demand.chunk.is_some()
     }
@@ -279,7 +279,16 @@ impl WorkerDriver {
         }
     }
 
-    async fn end_if_over(self: Arc<Self>) {
+    async fn check_for_end(self: Arc<Self>) {
+        let _turn = self.services.records.routine_check().await;
+        // A new revision may have come meanwhile.
+        if self.state.lock().end_checked_at == Time::MAX {
+            self.end_if_over().await;
+            self.state.lock().end_checked_at = self.services.clock.now();
+        }
+    }
+
+    async fn end_if_over(&self) {
         let (records, id) = (&self.services.records, self.scope.job.id);
         // A hint is far smaller than a job state, and a job that has one is running or about to be cleaned up after.
         let Ok(hint) = records.hint_of(id).await else { return };
