@@ -66,6 +66,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
 - 410 [Refusing by cost](410-refusing-by-cost.md)
+- 510 [What 80 analysts on four cores waited for](510-what-80-analysts-waited-for.md)
+- 511 [The first seconds of an overload](511-the-first-seconds-of-an-overload.md)
 
 ## SQL, state and programs
 

@@ -6,8 +6,8 @@
 | Wrong answers | 200 | 0 |
 | Crashes and hangs | 53 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 123 | 22 |
-| **All** | 435 | 23 |
+| Other broken promises | 124 | 21 |
+| **All** | 436 | 22 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -383,7 +383,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |
 | [The coverage of a `UNION ALL` left out the branches that were read whole](estimates-union-coverage.md) | fixed | samples 11, batch 6 |
 | [A job that has just been accepted is missing from the list](jobs-accepted-job-is-not-listed.md) | fixed | new |
-| [Under 80 analysts on four cores, with no fault, a slower machine misses both the 20 s for a first estimate and the 10 s for a refresh](jobs-answers-are-late-under-80-analysts.md) | **open** | new |
+| [Under 80 analysts on four cores, with no fault, a slower machine misses both the 20 s for a first estimate and the 10 s for a refresh](jobs-answers-are-late-under-80-analysts.md) | fixed | new |
 | [A running job fails if the store loses both the index of its table's sample and the jobs' copy of it](jobs-both-indexes-are-lost.md) | **open** | batch 2 |
 | [A sample's build can take a minute beside queries that refresh often](jobs-builds-starve-beside-deadlines.md) | fixed | new |
 | [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | fixed | new |

@@ -1,6 +1,6 @@
 # Under 80 analysts on four cores, with no fault, a slower machine misses both the 20 s for a first estimate and the 10 s for a refresh
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the test suite
@@ -13,7 +13,7 @@ estimates took over 20 s. In two runs of the newer build alone, some jobs had no
 On an idle machine whose cores were not shared, four runs each of c8e7282 and 9bfe988 all passed. The slowest first estimates took 5.6 to 6.3 s and
 5.4 to 6.3 s. The slowest refreshes took 5.9 to 7.0 s and 6.6 to 8.6 s, so the fixes between those builds may have cost a refresh about 1.5 s.
 
-**Cause.** Not traced. The load takes all four cores, and [the scheduler's last fix](jobs-refresh-is-late-when-time-is-stolen.md) left little margin.
+**The first guess.** The load takes all four cores, and [the scheduler's last fix](jobs-refresh-is-late-when-time-is-stolen.md) left little margin.
 That the machine's speed decides is inferred.
 
 **Tried.** That fix, and then [a new policy](../130-scheduling.md). With it the test ran three times, on lightly optimised builds, on cores that
@@ -34,3 +34,6 @@ In that run two heavy jobs also waited 12.3 and 13.4 s. [Their shuffle now gives
 **The margin, on a quiet machine.** With 28 cores nearly idle, one run's slowest first estimate took 8.8 s and its longest refresh 8.2 s. Six runs side by side, each on four cores, had 7.8 to 10.3 s and
 9.0, 9.0, 9.3, 9.5, 10.3 and 13.0 s. Two on three cores and one on two all failed, and in two of those most clients met errors, which were not kept. So the mark stays.
 The same build ended 13 jobs in the first run and 4 to 7 in the six, so two noisy pairs cannot show that one build ends half as many as another.
+
+**Cause and fix.** [There were four causes](../510-what-80-analysts-waited-for.md): queued jobs were urged too late, every job polled a starved etcd, a rush could be refused, and small nodes spent a fifth of their time on page faults.
+The test has lost its mark, and is otherwise unchanged.
