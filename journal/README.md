@@ -67,6 +67,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
 - 410 [Refusing by cost](410-refusing-by-cost.md)
+- 510 [What 80 analysts on four cores waited for](510-what-80-analysts-waited-for.md)
+- 511 [The first seconds of an overload](511-the-first-seconds-of-an-overload.md)
 
 ## SQL, state and programs
 
@@ -218,6 +220,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 440 [One planner](440-one-planner.md)
 - 441 [Binding once](441-binding-once.md)
 - 442 [Four slow queries](442-four-slow-queries.md)
+- 540 [The last retry, and the size of the front end](540-the-last-retry.md)
 
 ## Tests and audits
 

@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
-| Wrong answers | 200 | 0 |
+| Wrong answers | 201 | 0 |
 | Crashes and hangs | 54 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 127 | 21 |
-| **All** | 440 | 22 |
+| Other broken promises | 129 | 20 |
+| **All** | 443 | 21 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -167,6 +167,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction](sql-median-of-a-hugeint-is-cut.md) | fixed | new |
 | [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | fixed | new |
+| [A subquery's struct is read as an outer table of its name, if another subquery reads that table past a column of that name](sql-member-is-read-as-an-outer-column.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
 | [Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's](sql-new-forms-differ-rarely.md) | fixed | new |
@@ -384,7 +385,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |
 | [The coverage of a `UNION ALL` left out the branches that were read whole](estimates-union-coverage.md) | fixed | samples 11, batch 6 |
 | [A job that has just been accepted is missing from the list](jobs-accepted-job-is-not-listed.md) | fixed | new |
-| [Under 80 analysts on four cores, with no fault, a slower machine misses both the 20 s for a first estimate and the 10 s for a refresh](jobs-answers-are-late-under-80-analysts.md) | **open** | new |
+| [Under 80 analysts on four cores, with no fault, a slower machine misses both the 20 s for a first estimate and the 10 s for a refresh](jobs-answers-are-late-under-80-analysts.md) | fixed | new |
 | [A running job fails if the store loses both the index of its table's sample and the jobs' copy of it](jobs-both-indexes-are-lost.md) | **open** | batch 2 |
 | [A sample's build can take a minute beside queries that refresh often](jobs-builds-starve-beside-deadlines.md) | fixed | new |
 | [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | fixed | new |
@@ -462,6 +463,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
 | [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
+| [A third join `USING` one column is refused as ambiguous](sql-third-using-refused.md) | fixed | new |
 | [A Parquet column of times of day cannot be compared with a `TIME`, unless it is in microseconds](sql-times-of-two-units-refused.md) | **open** | new |
 | [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
 | [The first rows of a sorted outer join can run out of memory, or take very long](sql-top-rows-of-an-outer-join-need-it-whole.md) | fixed | new |
