@@ -39,7 +39,7 @@ class Halts:
         return [self.clients.spawn(HALTING, self.keep_losing)]
 
     def create_in_store(self, path: str) -> None:
-        """A node takes a log that was trimmed past its table for a restore, and starts only if this file says that it may."""
+        """A log that was trimmed past its table looks like a restore, so nodes start only if a file allows it."""
         if self.world.s3:
             cluster = next(it for it in self.world.s3.list("firstlight") if it.startswith("cluster-")).split("/")[0]
             self.world.s3.write(f"firstlight/{cluster}/{path}", b"")
@@ -55,7 +55,7 @@ class Halts:
             self.note("halting_table", rows=rows.to_pylist(), notes=notes["why"].to_pylist())
 
     def keep_losing(self, rng: Random, _name: str) -> None:
-        """Each round has records that are safe in the table, and then some that the log drops at once, until the stream halts."""
+        """Each round has records that are safe in the table, and then some that the log drops, until a halt."""
         for number in itertools.count():
             request = {"sql": f"SELECT id FROM TUMBLE({HALTING}, ts, INTERVAL '1 second')", "since": "start"}
             safe = [self.send(self.record(number, is_safe=True)) for _ in range(3)]
@@ -74,7 +74,7 @@ class Halts:
                 self.send(record)
 
     def lose_records(self, number: int, seconds: float) -> list[dict]:
-        """For `seconds`, only a fault turns a trim into a loss, and perhaps of counted records. After that, each trim is one."""
+        """For `seconds`, only a fault makes a trim a loss, perhaps of counted records. After that, each is one."""
         risked, until = [], time.time() + seconds
         while not self.halted() and time.time() < self.clients.give_up:
             with self.reader_held_back(time.time() > until):
@@ -91,7 +91,7 @@ class Halts:
         return {"id": next(self.ids), "ts": iso(int(time.time() * 1000)), "round": number, "is_safe": is_safe}
 
     def send(self, record: dict, is_patient: bool = True) -> dict | None:
-        """Gives the record back if it was acknowledged. An existing topic gets one try, so that it never has two copies."""
+        """Gives the record back if it was acknowledged. An existing topic gets one try, lest it have two copies."""
         body, errors = json.dumps({"ts": record["ts"], "id": record["id"]}).encode(), []
         request = "POST", f"{PATH}/records", body, {"Idempotency-Key": str(record["id"])}
         if self.world.setup == "topic":
@@ -124,7 +124,7 @@ class Halts:
 
     @contextmanager
     def reader_held_back(self, is_held: bool) -> Iterator[None]:
-        """An open transaction keeps a reader of Kafka from what follows it. The embedded log loses its next offset instead."""
+        """An open transaction holds Kafka's reader back. The embedded log loses its next offset instead."""
         producer = None
         if is_held and self.kafka:
             with suppress(KafkaException):

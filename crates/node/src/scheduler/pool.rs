@@ -9,6 +9,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
+use chrono::{DateTime, Utc};
 use firstlight_compute::budget::Budget;
 use firstlight_model::{Failure, JobId, Plan, vital};
 use firstlight_protocol::{Class, Demand, Priority, RunQueue};
@@ -66,11 +67,17 @@ pub(super) struct PoolState {
     pub(super) stopped: bool,
 }
 
+impl PoolState {
+    pub(super) fn holds_up_a_burst(&self) -> bool {
+        self.idle_threads == 0 && self.queue.holds_up_a_burst()
+    }
+}
+
 impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
         let mut queue = RunQueue::new(threads as u32);
         for (job, class) in [(UNREGISTERED, Class::Finishing), (UNREGISTERED_AT_FIRST, Class::Opening)] {
-            queue.register(job, "");
+            queue.register(job, "", 0);
             // With no width, what earlier tasks have cost does not count against the next.
             queue.set_demand(job, Demand { width: 0, ..Demand::of_tasks(class) });
         }
@@ -161,7 +168,7 @@ impl Pool {
             let wants_extra_threads = {
                 let mut state = shared.state.lock();
                 state.queue.push(priority, step);
-                state.wants_extra_threads
+                state.wants_extra_threads || state.holds_up_a_burst()
             };
             if !shared.work_arrived.notify_one() && wants_extra_threads {
                 shared.extra_work_arrived.notify_all();
@@ -175,14 +182,14 @@ impl Pool {
     /// Adds a job to the run queue. It is given no thread for chunks until [`Pool::set_demand`] says that it has one.
     pub(crate) fn register(&self, job: JobId, plan: &Plan, chunk_source: Arc<dyn ChunkSource>) {
         let mut state = self.0.state.lock();
-        state.queue.register(job, &plan.user);
+        state.queue.register(job, &plan.user, order_of(plan.submitted));
         state.chunk_sources.insert(job, chunk_source);
     }
 
     /// Adds one of `user`'s planning tasks to the run queue, as a job with no chunks. Returns its id there.
-    pub(crate) fn register_planning(&self, user: &str) -> JobId {
+    pub(crate) fn register_planning(&self, user: &str, submitted: DateTime<Utc>) -> JobId {
         let id = JobId(rand::random());
-        self.0.state.lock().queue.register(id, user);
+        self.0.state.lock().queue.register(id, user, order_of(submitted));
         id
     }
 
@@ -194,6 +201,11 @@ impl Pool {
     /// See [`RunQueue::is_over_share`].
     pub(crate) fn is_over_share(&self, user: &str) -> bool {
         self.0.state.lock().queue.is_over_share(user)
+    }
+
+    /// See [`RunQueue::is_swamped`].
+    pub(crate) fn is_swamped(&self) -> bool {
+        self.0.state.lock().queue.is_swamped()
     }
 
     /// See [`RunQueue::is_swamped_by`].
@@ -232,7 +244,8 @@ impl Pool {
         if demand.has_backlog() {
             self.help_catch_up(&mut state);
         }
-        let wants_relief = state.wants_extra_threads && demand.chunk == Some(Class::Opening);
+        let wants_relief =
+            demand.chunk == Some(Class::Opening) && (state.wants_extra_threads || state.holds_up_a_burst());
         drop(state);
         if demand.chunk.is_some() && self.0.work_arrived.notify_all() == 0 && wants_relief {
             self.0.extra_work_arrived.notify_all();
@@ -261,6 +274,11 @@ impl Pool {
         drop(state);
         THREAD_ROLE.set(ThreadRole::External);
     }
+}
+
+/// A submit's place in the run queue. One that is dated by a fast clock does not wait behind those that come after it.
+fn order_of(submitted: DateTime<Utc>) -> u64 {
+    submitted.min(Utc::now()).timestamp_micros() as u64
 }
 
 /// Ends the current step of a task, and queues its next step behind whatever else is waiting.
@@ -353,7 +371,7 @@ mod tests {
         let [answering, stalled] = [JobId(1), JobId(2)];
         for job in [answering, stalled] {
             let mut state = pool.0.state.lock();
-            state.queue.register(job, "ann");
+            state.queue.register(job, "ann", job.0);
             state.queue.set_demand(job, Demand::of_tasks(Class::Finishing));
             state.chunk_sources.insert(job, Arc::new(NoChunks));
         }

@@ -9,8 +9,9 @@ use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{Expr, Ident, Select, SelectItem};
 
 use crate::error::{Error, Result};
+use crate::language::snippets::without_brackets;
 use crate::language::walk::visit_expressions_mut;
-use crate::language::{catalog, snippets};
+use crate::language::{catalog, members, snippets};
 
 pub(super) struct Alias {
     pub name: String,
@@ -68,13 +69,6 @@ pub(super) fn ambiguous_in(select: &Select) -> HashSet<String> {
     redefined.collect()
 }
 
-pub(super) fn without_brackets(mut expr: &Expr) -> &Expr {
-    while let Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    expr
-}
-
 /// Qualifies each column in a definition with its table. Breaks if one of `inner_tables` would capture it, or if the
 /// definition has a subquery, or an aggregate or window function that would range over the inner rows.
 fn qualify(definition: &mut Expr, columns: &[Column], inner_tables: &HashSet<String>) -> ControlFlow<()> {
@@ -94,7 +88,7 @@ fn qualify(definition: &mut Expr, columns: &[Column], inner_tables: &HashSet<Str
         let tables = named.map(|column| column.relation.as_ref().map(|relation| relation.table()));
         match tables.filter(|found| table.is_none() || *found == table).collect::<Vec<_>>()[..] {
             [Some(table)] if !inner_tables.contains(table) => {
-                *expr = Expr::CompoundIdentifier(vec![Ident::with_quote('"', table), name.clone()]);
+                *expr = members::outer_column(Ident::with_quote('"', table), name.clone());
                 ControlFlow::Continue(())
             }
             _ => ControlFlow::Break(()),
