@@ -55,3 +55,21 @@ Nodes of under 48 MiB keep small pages, since their fan-in would fall below twel
 | Also pages of 32 KiB, and catch-up threads | 13 | 9 s, or 20 s after `kill_all` | 52 s, through `kill_all`, which the others did not reach |
 
 Catch-up threads on small nodes were my first guess for the program. They were not needed, and stay off. The first two changes were not run apart here.
+
+## Whole clusters of `make chaos`
+
+Each had two cores, and was to strike every kind of fault. `make chaos` runs four of each, so it has still not passed in full.
+
+| Command | Seed | Faults | Longest wait, one reducer | The program's worst lag | Verdict |
+| --- | --- | ---: | ---: | ---: | --- |
+| 4 | 1799442224 | 27 | 29 s | 28 s | every promise held |
+| 5 | 1799442323 | 27 | 60 s | 40 s | every promise held |
+| 5, with a monitor of jobs beside it | 1799442324 | 27 | 114 s | 34 s | every promise held |
+| 5 | 1799442325 | 5 | over 120 s | 49 s | **gave up** |
+| 6 | 1799442423 | 26 | 12 s | | every promise held |
+| 1 | 1799441923 | 2 | | | **failed**: [a node ended by itself](bugs/unconfirmed.md) |
+
+The two that failed had a later build, with others' changes to the scheduler and the planner. Whether those matter is not known.
+
+**What is left.** Both long waits followed the loss of the only reducer. In that of 114 s, openings had half of the new reducer's thread, and all finishing jobs together a fifth. The thread itself had
+about a seventh of a core. An answer may use only 4 s of the refreshes' share, and that is counted by the clock, so here it is about half a second of CPU. Counting it in CPU time is the next thing to try.

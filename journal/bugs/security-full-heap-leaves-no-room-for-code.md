@@ -17,4 +17,10 @@ Eight medians over cross joins took the release to 1.27 times 512 MiB.
 **Fix.** A node of up to 2 GiB releases its code while it is over nine eighths of its budget. Each page that is merged for a send is made under the job's account. The test's distinct counts
 went from 1.20 to 1.14, and its medians from over 1.25 to 1.17, in one run each. The two changes were not measured apart.
 
+That was not enough for the medians, which failed the test's second run: the heap itself reached 590 to 630 MiB. Merging a group's counted values takes four copies of them, and two were
+reserved. Meanwhile the largest tasks were preempted, and so could not give way, while those of under 32 MiB grew on. That merge now reserves what it takes, and once the heap is a 32nd over the
+budget, a task of a 64th gives way too. Two runs of 22 s then peaked at 1.10 and 1.14.
+
+**Tried.** Spilling runs whatever had filled the heap. Both runs of 22 s reached 1.30, since no run was left in memory. It was undone.
+
 **Cost.** Page faults while a node is that far over. A send can now wait for memory, or fail its job for want of it, as a map does.

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use firstlight_model::Failure;
 use parking_lot::Mutex;
 
-use super::{Account, Charges, Spender};
+use super::{Account, Charges, Spender, heap};
 use crate::error::Result;
 
 /// A query that has been giving way for this long is judged as if it were alone.
@@ -148,8 +148,11 @@ fn task_bytes(account: &Charges) -> u64 {
     account.bytes().saturating_sub(account.contention.kept_bytes.load(Relaxed))
 }
 
+/// Whether a query's tasks are worth stopping. A preempted task frees nothing until it next gets a thread, so once the heap
+/// is well over the budget, smaller ones must not grow meanwhile.
 fn is_large(account: &Charges, limit_bytes: u64) -> bool {
-    task_bytes(account) >= limit_bytes / 16
+    let is_overfull = heap::process_bytes() > limit_bytes + limit_bytes / 32;
+    task_bytes(account) >= limit_bytes / if is_overfull { 64 } else { 16 }
 }
 
 pub(super) fn waiting() -> Failure {

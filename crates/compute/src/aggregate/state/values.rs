@@ -12,6 +12,7 @@ use super::union::{ListEntry, Merger, Value};
 use super::{ComparedArgument, GroupedRows, Selection};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of_values, binary_rows, list_field, list_of};
+use crate::budget;
 use crate::error::Result;
 
 /// A view of a column of lists, without whatever lies outside a slice.
@@ -73,6 +74,7 @@ fn sort_each_group(all: &[i64], selection: &Selection, counted: bool, rows: &Gro
 
 pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment) -> Result<ArrayRef> {
     let lists: Vec<Lists> = columns.iter().map(|column| Lists::new(column)).collect();
+    budget::reserve_if_large(merging_bytes(&lists))?;
     match lists[0].values.data_type() {
         DataType::Int32 => merge_words::<Int32Type>(&lists, alignment),
         DataType::Int64 => merge_words::<Int64Type>(&lists, alignment),
@@ -82,6 +84,20 @@ pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment) -> Result<Arra
             assemble(&ends, binary_of_values(strings.into_iter().map(Some))?, counts)
         }
     }
+}
+
+/// About what merging takes: a copy of each entry in the result, one if it is paired with a count, and two in the buffers of a
+/// union of more than two lists. Strings are merged by reference, and then copied.
+fn merging_bytes(lists: &[Lists]) -> usize {
+    let bytes_of = |it: &Lists| {
+        let is_counted = usize::from(it.counts.is_some());
+        let value_bytes = it.values.data_type().primitive_width().unwrap_or(size_of::<&[u8]>());
+        let copies = 1 + is_counted + 2 * usize::from(lists.len() > 2);
+        let ends = it.values.as_binary_opt::<i32>().map_or(&[0][..], |strings| strings.value_offsets());
+        it.values.len() * (value_bytes + is_counted * size_of::<i64>()) * copies
+            + (ends[ends.len() - 1] - ends[0]) as usize
+    };
+    lists.iter().map(bytes_of).sum()
 }
 
 fn merge_words<T: ArrowPrimitiveType<Native: Value>>(lists: &[Lists], alignment: &Alignment) -> Result<ArrayRef> {
