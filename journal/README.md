@@ -220,6 +220,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 441 [Binding once](441-binding-once.md)
 - 442 [Four slow queries](442-four-slow-queries.md)
 - 540 [The last retry, and the size of the front end](540-the-last-retry.md)
+- 541 [The slowest queries again, and where the SQL goals stand](541-the-slowest-queries-again.md)
 
 ## Tests and audits
 
