@@ -166,6 +166,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 451 [A cluster's first stream waited for cold brokers of one core](451-why-a-first-stream-was-slow.md)
 - 452 [What a drained record costs](452-what-a-drained-record-costs.md)
 - 453 [Halts and resumptions in the simulator](453-simulating-resumptions.md)
+- 550 [The soak alone, and a sample that keeps up](550-a-sample-that-keeps-up.md)
+- 551 [Halts, new partitions and restarts under faults](551-halts-growth-and-restarts-under-faults.md)
 
 ## Stores and operations
 
