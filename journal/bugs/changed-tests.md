@@ -210,3 +210,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/chaos`: the nemesis demanded progress only of the last 60 requests, during a fault and after it, and the porter looked only at their outputs. All three now also take every older request whose client still waits (`Record.watched`). That only adds demands. Awaiting a second reader.
 - `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Awaiting a second reader.
 - `tests/sql/test_forms.py` demanded that `UNPIVOT a ON k, x` be refused with advice. That now runs, and is compared with DuckDB. The same advice is demanded for two columns of values. The fuzzer's grammars gain four forms, and a fifth of the queries of `--joins`, `--windows`, `--clashes` and `--groups` are blocking. Awaiting a second reader.
+- `tests/sql/test_many_blocks.py::stored_parts` failed once, since the collector removed a folder while it was listed. It passes over such a folder, and the test demands the same. Awaiting a second reader.

@@ -63,7 +63,8 @@ def write_hour(folder: Path, hour: int) -> None:
 
 
 def stored_parts(cluster: Cluster) -> set[Path]:
-    return set(cluster.store_folder.glob("index-parts/*/*"))
+    # Unlike `Path.glob`, this passes over a folder that the collector removes meanwhile.
+    return {Path(folder, name) for folder, _, names in os.walk(cluster.store_folder / "index-parts") for name in names}
 
 
 def test_a_table_of_many_zones_is_pruned_and_follows_its_files_part_by_part(firstlight, tmp_path):
