@@ -55,7 +55,7 @@ def test_after_decided_batches_are_lost_the_rest_count_once_and_no_query_reads_a
         assert answer(api, "SELECT count(*) AS n FROM scans_rejected WHERE why LIKE '%goes on at%'") == [{"n": 1}]
 
 
-def halt_before_an_undecided_batch(cluster: Cluster, now: int) -> Path:
+def stop_with_an_undecided_batch(cluster: Cluster, now: int) -> Path:
     """Record 0 is in the table, offset 1 is lost, and record 1 is in the file that this returns."""
     api = cluster.api
     create(api, "1s", partitions=1, idle="1h")
@@ -67,9 +67,34 @@ def halt_before_an_undecided_batch(cluster: Cluster, now: int) -> Path:
     assert within(60, lambda: tabled(api) == 1)
     cluster.down()
     (ours / "2").write_bytes(undecided)
-    cluster.up()
-    assert within(60, lambda: has_stopped(api))
     return ours / "2"
+
+
+def halt_before_an_undecided_batch(cluster: Cluster, now: int) -> Path:
+    undecided = stop_with_an_undecided_batch(cluster, now)
+    cluster.up()
+    assert within(60, lambda: has_stopped(cluster.api))
+    return undecided
+
+
+def test_a_batch_that_was_lost_before_its_salvage_was_committed_counts_when_it_is_sent_again(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        api, now = cluster.api, int(time.time())
+        undecided = stop_with_an_undecided_batch(cluster, now)
+        stream = next(cluster.store_folder.glob("streams/*/scans.definition")).parent
+        with away(stream / "table"):
+            cluster.up()
+            # The second note is that of the next writer, so the first is whole.
+            assert within(60, lambda: len(list(stream.glob("salvaged/*/*"))) > 1)
+            cluster.down()
+        flip_a_bit(undecided, 100)
+        cluster.up()
+        assert within(60, lambda: answer(api, "SELECT count(*) AS n FROM scans_rejected") == [{"n": 2}])
+        cluster.run("stream", "resume", "scans")
+        deliver(api, [scan(1, now)], "1")
+        deliver(api, [scan(2, now)], "2")
+        assert within(60, lambda: 2 in ids(api))
+        assert ids(api) == [0, 1, 2]
 
 
 def test_a_salvaged_batch_is_known_by_its_key_though_the_log_then_loses_it_too(tmp_path):

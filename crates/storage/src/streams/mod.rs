@@ -7,7 +7,7 @@
 //!            pins/ID                     which decisions queries still need           (`pins`)
 //!            clocks/ID/PARTITION         the time that its retention has seen pass    (`table`)
 //! store      streams/ID/decisions/...    earlier decisions, by the page
-//! store      streams/ID/salvaged/...     the keys of batches that reached the table while their partition was halted
+//!            streams/ID/salvaged/...     the keys of batches that reached the table while their partition was halted
 //!            streams/ID/{table,rejected}/...
 //!            streams/ID/checkpoints/...  copies of the heads and the manifests        (`recovery`)
 //!            streams/ID/window-numbers/  the numbers that named queries may have used (`window_numbers`)

@@ -3,7 +3,7 @@
 //! Windows stay stopped until the stream is resumed, since they would lack the lost records. Each loss is noted in `NAME_rejected`.
 //!
 //! Invariant: a batch's key is in a decision, or is noted in the shared store, before the batch is in the table. So a resend is
-//! known for one even if the log goes on to lose the batch.
+//! known for one even if the log goes on to lose the batch. A note counts only if its own writer committed the batch.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use firstlight_model::Failure;
 use firstlight_model::stream::salvage::SalvageFilter;
 use firstlight_model::stream::{BatchId, Head, Micros, PAGE_DECISIONS, Position};
+use serde::{Deserialize, Serialize};
 
-use super::{ChunkBuilder, ChunkRows, Stream, decode, encode};
+use super::{ChunkBuilder, ChunkRows, Stream, TableWriter, decode, encode};
 
 const READ_TIME: Duration = Duration::from_secs(3);
 
@@ -29,13 +30,25 @@ pub struct Salvage {
     taken: Vec<(u64, BatchId)>,
     /// Where they are noted.
     notes_folder: String,
+    /// The epoch of the table's writer.
+    epoch: u64,
+}
+
+/// What one of the table's writers was about to commit.
+#[derive(Serialize, Deserialize)]
+struct SalvageNote {
+    epoch: u64,
+    /// Where the table ended when this writer began. No earlier writer has committed anything beyond it.
+    tabled_offset: u64,
+    taken: Vec<(u64, BatchId)>,
 }
 
 impl Salvage {
-    /// Starts at `tabled`, the table's position, in the partition whose last head is `head`.
-    pub fn start(stream: Arc<Stream>, partition: u32, head: &Head, tabled: Position) -> Result<Salvage, Failure> {
+    /// Starts at the `writer`'s position, in the partition whose last head is `head`.
+    pub fn start(stream: Arc<Stream>, partition: u32, head: &Head, writer: &TableWriter) -> Result<Salvage, Failure> {
+        let tabled = writer.position();
         let salvaged = noted_batches(&stream, partition, head, tabled.offset)?;
-        Salvage::new(stream, partition, head, tabled, &salvaged)
+        Ok(Salvage { epoch: writer.epoch(), ..Salvage::new(stream, partition, head, tabled, &salvaged)? })
     }
 
     /// Reads again what a table has salvaged beyond `head`, up to `tabled`. Returns the position after it, and its batches that
@@ -79,6 +92,7 @@ impl Salvage {
             position: Position { offset: tabled.offset.min(head.position.offset), ..tabled },
             filter: SalvageFilter::new(&decisions, tabled, salvaged),
             notes_folder: notes_folder(&stream, partition, head),
+            epoch: 0,
             taken: Vec::new(),
             stream,
             partition,
@@ -88,10 +102,12 @@ impl Salvage {
     /// The next rows, and the offset after them. `None` if the log has no more for now.
     pub fn next(&mut self, clock: Micros) -> Result<Option<(ChunkRows, u64)>, Failure> {
         let (first, next) = (self.position.offset, self.next_before(u64::MAX, clock)?);
-        if !self.taken.is_empty() {
-            let (stores, key) =
-                (&self.stream.stores, format!("{}/{first}-{}", self.notes_folder, self.position.offset));
-            stores.runtime.block_on(stores.store.put(&key, encode(&std::mem::take(&mut self.taken))))?;
+        // Even a note without batches overrules earlier writers' notes.
+        if self.position.offset > first {
+            let (stores, epoch) = (&self.stream.stores, self.epoch);
+            let note = SalvageNote { epoch, tabled_offset: self.tabled_offset, taken: std::mem::take(&mut self.taken) };
+            let key = format!("{}/{epoch}-{first}", self.notes_folder);
+            stores.runtime.block_on(stores.store.put(&key, encode(&note)))?;
         }
         Ok(next)
     }
@@ -137,17 +153,23 @@ fn notes_folder(stream: &Stream, partition: u32, head: &Head) -> String {
     format!("streams/{}/salvaged/{partition}-{}", stream.id(), head.position.seq)
 }
 
-/// The batches before the offset `end` that have been noted since the partition halted at `head`, in order.
+/// The batches before the offset `end` that have been noted and committed since the partition halted at `head`, in order.
 fn noted_batches(stream: &Stream, partition: u32, head: &Head, end: u64) -> Result<Vec<BatchId>, Failure> {
-    let (stores, mut noted) = (&stream.stores, Vec::<(u64, BatchId)>::new());
+    let (stores, mut notes) = (&stream.stores, Vec::<SalvageNote>::new());
     for key in stores.runtime.block_on(stores.store.list(&notes_folder(stream, partition, head)))? {
         match stores.runtime.block_on(stores.store.get(&key)) {
-            Ok(Some(bytes)) => noted.extend(decode::<Vec<(u64, BatchId)>>(&bytes)?),
+            Ok(Some(bytes)) => notes.push(decode(&bytes)?),
             // The log is the other copy.
             Ok(None) | Err(Failure::Damaged(_)) => {}
             Err(failure) => return Err(failure),
         }
     }
+    let mut noted = Vec::<(u64, BatchId)>::new();
+    for note in &notes {
+        let later = notes.iter().filter(|other| other.epoch > note.epoch);
+        let end = later.map(|other| other.tabled_offset).fold(end, u64::min);
+        noted.extend(note.taken.iter().filter(|&&(offset, _)| offset < end));
+    }
     noted.sort_by_key(|&(offset, _)| offset);
-    Ok(noted.into_iter().filter(|&(offset, _)| offset < end).map(|(_, batch)| batch).collect())
+    Ok(noted.into_iter().map(|(_, batch)| batch).collect())
 }

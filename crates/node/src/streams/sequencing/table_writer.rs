@@ -158,7 +158,7 @@ fn salvage(
     }
     check_store()?;
     writer.checkpoint()?;
-    let mut salvage = Salvage::start(stream.clone(), *partition, &head, writer.position())?;
+    let mut salvage = Salvage::start(stream.clone(), *partition, &head, writer)?;
     loop {
         let now = owned.wait(node.cluster_clock.now())?;
         let next = salvage.next(now)?;

@@ -173,6 +173,11 @@ impl TableWriter {
         self.manifest.position
     }
 
+    /// A number that is higher than that of every earlier writer.
+    pub(crate) fn epoch(&self) -> u64 {
+        self.manifest.epoch
+    }
+
     /// Where the next chunk must start.
     pub fn position(&self) -> Position {
         self.position
