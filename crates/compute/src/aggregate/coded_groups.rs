@@ -5,8 +5,6 @@
 //!
 //! Invariant: the order of the additions depends on the codes, so only exact sums may be made here.
 
-use std::ops::RangeInclusive;
-
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use firstlight_storage::simd;
 
@@ -83,16 +81,15 @@ pub(super) fn count_codes(codes: &[u16], mask: Option<&BooleanBuffer>, span: usi
     let mut counts = Totals::<u32>::new(span + 1, codes.len());
     let (mask, mut copy) = (mask.map(simd::words_of), [0; TILE_ROWS]);
     for tile in Tile::all(codes, mask.as_deref()) {
-        if let (1, Some(mask)) = (tile.range.len(), tile.mask) {
+        let range = simd::bounds(tile.codes).map_or(0..=0, |(least, greatest)| least..=greatest);
+        if let (1, Some(mask)) = (range.len(), tile.mask) {
             *counts.of(tile.codes[0].into()) += mask.iter().map(|word| word.count_ones()).sum::<u32>();
             continue;
         }
         let routes = tile.routes(&mut copy, span);
-        match tile.range.len() > COMPARED_CODES_MAX {
+        match range.len() > COMPARED_CODES_MAX {
             true => counts.add_rows(routes, routes, |count, _, _| count + 1),
-            false => {
-                tile.range.clone().for_each(|code| *counts.of(code.into()) += u32::from(occurrences(routes, code)))
-            }
+            false => range.for_each(|code| *counts.of(code.into()) += u32::from(occurrences(routes, code))),
         }
     }
     counts.finish(|a, b| a + b).into_iter().take(span).map(i64::from).collect()
@@ -115,8 +112,6 @@ fn occurrences(tile: &[u16], wanted: u16) -> u16 {
 struct Tile<'a> {
     first_row: usize,
     codes: &'a [u16],
-    /// The least and the greatest of the codes.
-    range: RangeInclusive<u16>,
     /// The rows that are wanted, unless all are.
     mask: Option<&'a [u64]>,
 }
@@ -127,8 +122,7 @@ impl<'a> Tile<'a> {
         codes.chunks(TILE_ROWS).zip((0..).step_by(TILE_ROWS)).filter_map(move |(codes, first_row)| {
             let mask = mask.map(|words| &words[first_row / 64..][..codes.len().div_ceil(64)]);
             let is_wanted = mask.is_none_or(|words| words.iter().any(|&word| word != 0));
-            let (least, greatest) = is_wanted.then(|| simd::bounds(codes))??;
-            Some(Tile { first_row, codes, range: least..=greatest, mask })
+            is_wanted.then_some(Tile { first_row, codes, mask })
         })
     }
 

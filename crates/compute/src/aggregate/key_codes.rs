@@ -97,7 +97,7 @@ impl<'a> Digit<'a> {
         let distances = || simd::mapped(&self.key.words, move |word| word.wrapping_sub(least) as u16);
         let digits = match self.key.codes() {
             Some(codes) if self.least.is_none() => codes.clone(),
-            Some(codes) => simd::gathered(&distances(), codes).into(),
+            Some(codes) => simd::Dictionary::new(&distances()).expand(codes).into(),
             None => distances().into(),
         };
         let Some(nulls) = &self.key.nulls else { return digits };

@@ -8,6 +8,7 @@ use arrow::array::{ArrayRef, ArrowPrimitiveType, PrimitiveArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, DecimalType, Int64Type, UInt64Type, i256};
 use firstlight_model::Failure;
+use firstlight_storage::simd;
 
 use super::encoding::cast;
 use crate::error::Result;
@@ -34,7 +35,16 @@ pub(super) fn to_double(integer: i128) -> f64 {
 
 /// Whether each of the `integers` fits in 64 bits.
 pub(super) fn all_fit_in_words(integers: &[i128]) -> bool {
-    integers.iter().fold(0, |excess, &integer| excess | ((integer >> 64) as i64 ^ (integer as i64 >> 63))) == 0
+    simd::vectorised(
+        #[inline(always)]
+        move || {
+            let mut excess = 0;
+            for &integer in integers {
+                excess |= (integer >> 64) as i64 ^ (integer as i64 >> 63);
+            }
+            excess == 0
+        },
+    )
 }
 
 /// Divides by a positive number, rounding halves away from zero.

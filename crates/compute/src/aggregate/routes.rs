@@ -43,7 +43,7 @@ impl RowGroups {
     }
 
     pub fn list(&self) -> &[u32] {
-        let of_codes = |coded: &CodedGroups| simd::gathered_words(&coded.group_of_code, &coded.codes);
+        let of_codes = |coded: &CodedGroups| simd::Dictionary::new(&coded.group_of_code).expand(&coded.codes);
         self.list.get_or_init(|| self.coded.as_ref().map(of_codes).unwrap_or_default())
     }
 

@@ -14,10 +14,10 @@ use datafusion::logical_expr::{Join, LogicalPlan};
 
 use super::batch::may_be_dictionary;
 use super::build_side::{BuildSide, keys_of};
-use super::expression::expand_dictionary;
 use super::integer_keys::KeySet;
 use super::join_index::{JoinIndex, any_null, first_matches, is_match};
 use super::key_filter::{KeyFilter, column_behind};
+use super::of_one_column::expand_dictionary;
 use super::{Expression, RowBatch, Sink};
 use crate::error::{Error, Result};
 use crate::semantics::CatalogTable;

@@ -2,10 +2,11 @@
 //!
 //! Invariant: a test on a packed column marks the rows that evaluating the condition would, or declines.
 
+use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, NullArray, new_null_array};
+use arrow::array::{ArrayRef, AsArray, NullArray, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
@@ -18,6 +19,8 @@ use crate::error::Result;
 use crate::operators::{Expression, RowBatch};
 use crate::semantics::unguarded;
 
+type TextComparison = (Arc<str>, fn(Ordering) -> bool);
+
 #[derive(Clone)]
 pub(super) struct Condition {
     pub expression: Expression,
@@ -27,6 +30,8 @@ pub(super) struct Condition {
     range: Option<RangeInclusive<i64>>,
     /// The same for doubles: a limit, and whether those below it pass, or all the others.
     limit: Option<(f64, bool)>,
+    /// The same for text: a constant, and which ways of comparing with it pass.
+    text: Option<TextComparison>,
 }
 
 impl Condition {
@@ -34,7 +39,7 @@ impl Condition {
         let (expression, mut inputs) = (Expression::compile(condition, schema)?, vec![false; schema.fields().len()]);
         expression.mark_inputs(&mut inputs);
         let (range, limit) = (integer_range(condition, schema), double_limit(condition));
-        Ok(Condition { expression, inputs: inputs.into(), range, limit })
+        Ok(Condition { expression, inputs: inputs.into(), range, limit, text: text_comparison(condition) })
     }
 
     /// Marks the rows that pass, if the condition reads just one of `columns`, and that can be tested as it is packed. A
@@ -50,6 +55,10 @@ impl Condition {
     /// Tests each entry of the dictionary, and NULL. It declines if any fails, since no wanted row may have that one.
     fn test_entries(&self, column: &PackedColumn, rows: usize) -> Option<BooleanBuffer> {
         let entries = column.entries().filter(|entries| entries.rows() < rows)?.unpack(None).ok()?;
+        if let Some(((constant, passes), texts)) = self.text.as_ref().zip(entries.as_string_opt::<i32>()) {
+            let passed = BooleanBuffer::collect_bool(entries.len(), |entry| passes(texts.value(entry).cmp(constant)));
+            return column.rows_with_entries(&passed, false);
+        }
         let values = concat(&[&entries, &new_null_array(entries.data_type(), 1)]).ok()?;
         let unread: ArrayRef = Arc::new(NullArray::new(values.len()));
         let columns = self.inputs.iter().map(|&is_read| if is_read { &values } else { &unread }).cloned();
@@ -74,6 +83,21 @@ pub(super) fn on_dates(condition: &Expr, schema: &DFSchema) -> Expr {
         );
     }
     condition.clone()
+}
+
+fn text_comparison(condition: &Expr) -> Option<TextComparison> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
+    let (Expr::Column(_), ScalarValue::Utf8(Some(constant))) = (&**left, right.as_literal()?) else { return None };
+    let passes = match op {
+        Op::Eq => Ordering::is_eq,
+        Op::NotEq => Ordering::is_ne,
+        Op::Lt => Ordering::is_lt,
+        Op::LtEq => Ordering::is_le,
+        Op::Gt => Ordering::is_gt,
+        Op::GtEq => Ordering::is_ge,
+        _ => return None,
+    };
+    Some((constant.as_str().into(), passes))
 }
 
 fn double_limit(condition: &Expr) -> Option<(f64, bool)> {

@@ -3,12 +3,18 @@
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Extensions {
     None,
     Avx2,
     /// With VBMI2. The earlier processors that lack it also slow their clocks for wide vectors.
     Avx512,
+}
+
+#[cfg(test)]
+thread_local! {
+    /// Lets a test run the kernels of lesser processors.
+    pub static WIDEST: std::cell::Cell<Extensions> = const { std::cell::Cell::new(Extensions::Avx512) };
 }
 
 #[inline]
@@ -22,7 +28,16 @@ pub fn extensions() -> Extensions {
             true => Extensions::Avx2,
             false => Extensions::None,
         });
-    *FOUND
+    let found = *FOUND;
+    #[cfg(test)]
+    let found = found.min(WIDEST.get());
+    found
+}
+
+/// Whether `pext` and `pdep` take a few cycles. They take hundreds on AMD's processors from before Zen 3. Only AMD's have
+/// SSE4a, and Zen 3 brought VAES.
+pub fn has_quick_bit_moves() -> bool {
+    extensions() != Extensions::None && (!is_x86_feature_detected!("sse4a") || is_x86_feature_detected!("vaes"))
 }
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,lzcnt,popcnt")]
@@ -35,30 +50,105 @@ pub fn with_avx512<T>(kernel: impl FnOnce() -> T) -> T {
     kernel()
 }
 
+/// For each mask over a vector's lanes, the shuffle that moves the marked lanes to the front, or else the one that moves
+/// them back and clears the others. A vector has so many `PARTS` that are shuffled.
+const fn shuffles<const MASKS: usize, const PARTS: usize>(to_front: bool) -> [[u8; PARTS]; MASKS] {
+    const CLEAR: u8 = 0x80;
+    let (mut shuffles, mut mask) = ([[CLEAR; PARTS]; MASKS], 0);
+    while mask < MASKS {
+        let (mut part, mut kept) = (0, 0);
+        while part < PARTS {
+            if mask >> (part * MASKS.ilog2() as usize / PARTS) & 1 == 1 {
+                let (to, from) = if to_front { (kept, part) } else { (part, kept) };
+                shuffles[mask][to] = from as u8;
+                kept += 1;
+            }
+            part += 1;
+        }
+        mask += 1;
+    }
+    shuffles
+}
+
+static COMPRESS_2_BYTES: [[u8; 16]; 256] = shuffles(true);
+static COMPRESS_4_BYTES: [[u8; 8]; 256] = shuffles(true);
+static COMPRESS_8_BYTES: [[u8; 8]; 16] = shuffles(true);
+static SPREAD_2_BYTES: [[u8; 16]; 256] = shuffles(false);
+
+/// Appends the values that `mask` marks, so many `lanes` at a time.
+///
+/// # Safety
+///
+/// `compress` must read that many values, and write no more, starting with those that its bits mark.
+#[inline(always)]
+unsafe fn select<T>(
+    selected: &mut Vec<T>,
+    (mask, values_of): (&[u64], impl Fn(usize) -> [T; 64]),
+    lanes: usize,
+    compress: impl Fn(*const T, usize, *mut T),
+) {
+    let mut count = 0;
+    for word in mask {
+        count += word.count_ones() as usize;
+    }
+    selected.reserve(count + lanes);
+    let mut end = selected.spare_capacity_mut().as_mut_ptr().cast::<T>();
+    // SAFETY: `end` advances by `count` in all, over values that have been written, and there is room for a vector more.
+    unsafe {
+        if count == 64 * mask.len() {
+            for number in 0..mask.len() {
+                end.cast::<[T; 64]>().add(number).write(values_of(number));
+            }
+        } else {
+            for (number, &word) in mask.iter().enumerate() {
+                let values = values_of(number);
+                for part in 0..64 / lanes {
+                    let bits = word >> (part * lanes) & u64::MAX >> (64 - lanes);
+                    compress(values.as_ptr().add(part * lanes), bits as usize, end);
+                    end = end.add(bits.count_ones() as usize);
+                }
+            }
+        }
+        selected.set_len(selected.len() + count);
+    }
+}
+
 /// # Safety
 ///
 /// A `T` must be 2, 4 or 8 bytes of plain data.
-#[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
-pub unsafe fn compress<T>(values: &mut [[T; 64]], mask: &[u64]) -> usize {
-    let lanes = size_of::<__m512i>() / size_of::<T>();
-    let (words, first, mut kept) = (values.len(), values.as_mut_ptr().cast::<T>(), 0);
-    for (number, &word) in mask[..words].iter().enumerate() {
-        for part in 0..64 / lanes {
-            let bits = word >> (part * lanes) & u64::MAX >> (64 - lanes);
-            // SAFETY: the load is within `values`, and the store starts no later than the load did.
-            unsafe {
-                let vector = _mm512_loadu_si512(first.add(64 * number + part * lanes).cast());
-                let vector = match size_of::<T>() {
-                    2 => _mm512_mask_compress_epi16(vector, bits as u32, vector),
-                    4 => _mm512_mask_compress_epi32(vector, bits as u16, vector),
-                    _ => _mm512_mask_compress_epi64(vector, bits as u8, vector),
-                };
-                _mm512_storeu_si512(first.add(kept).cast(), vector);
-            }
-            kept += bits.count_ones() as usize;
-        }
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi2,bmi1,bmi2,popcnt")]
+pub unsafe fn select_with_avx512<T>(selected: &mut Vec<T>, mask: &[u64], values_of: impl Fn(usize) -> [T; 64]) {
+    // SAFETY: the kernel reads one vector, and writes one.
+    unsafe {
+        select(selected, (mask, values_of), size_of::<__m512i>() / size_of::<T>(), |from, bits, to| {
+            let vector = _mm512_loadu_si512(from.cast());
+            let vector = match size_of::<T>() {
+                2 => _mm512_mask_compress_epi16(vector, bits as u32, vector),
+                4 => _mm512_mask_compress_epi32(vector, bits as u16, vector),
+                _ => _mm512_mask_compress_epi64(vector, bits as u8, vector),
+            };
+            _mm512_storeu_si512(to.cast(), vector);
+        });
     }
-    kept
+}
+
+/// # Safety
+///
+/// A `T` must be 2, 4 or 8 bytes of plain data.
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+pub unsafe fn select_with_avx2<T>(selected: &mut Vec<T>, mask: &[u64], values_of: impl Fn(usize) -> [T; 64]) {
+    // SAFETY: the kernel reads one vector of so many lanes, and writes one.
+    unsafe {
+        select(selected, (mask, values_of), if size_of::<T>() == 8 { 4 } else { 8 }, |from, bits, to| {
+            if size_of::<T>() == 2 {
+                let shuffle = _mm_loadu_si128(COMPRESS_2_BYTES[bits].as_ptr().cast());
+                return _mm_storeu_si128(to.cast(), _mm_shuffle_epi8(_mm_loadu_si128(from.cast()), shuffle));
+            }
+            let shuffle = if size_of::<T>() == 4 { &COMPRESS_4_BYTES[bits] } else { &COMPRESS_8_BYTES[bits] };
+            let shuffle = _mm256_cvtepu8_epi32(_mm_loadl_epi64(shuffle.as_ptr().cast()));
+            _mm256_storeu_si256(to.cast(), _mm256_permutevar8x32_epi32(_mm256_loadu_si256(from.cast()), shuffle));
+        });
+    }
 }
 
 /// # Safety
@@ -82,9 +172,9 @@ pub unsafe fn fill<T: Copy>(values: &mut [[T; 64]], words: &[u64], flip: u64, fi
 }
 
 #[target_feature(enable = "bmi2,popcnt")]
-pub fn compress_bits(bits: impl Iterator<Item = u64>, mask: &[u64], count: usize) -> Vec<u64> {
+pub fn compress_bits(bits: &[u64], mask: &[u64], count: usize) -> Vec<u64> {
     let (mut compressed, mut kept, mut open) = (vec![0; count / 64 + 1], 0, 0);
-    for (word, &marked) in bits.zip(mask) {
+    for (&word, &marked) in bits.iter().zip(mask) {
         let shifted = u128::from(_pext_u64(word, marked)) << (kept % 64);
         // The word that is being filled stays in a register, so that no step waits for the last one's store.
         open |= shifted as u64;
@@ -98,17 +188,20 @@ pub fn compress_bits(bits: impl Iterator<Item = u64>, mask: &[u64], count: usize
 }
 
 /// Fills the 64 `values` from the `first` with those from `source`, which is no later, and a zero for each row that `word` does not mark.
-#[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
+#[target_feature(enable = "avx2,popcnt")]
 pub fn spread_word(values: &mut [u16], (source, first): (usize, usize), word: u64) {
-    for half in [1, 0] {
-        let source = source + half * (word as u32).count_ones() as usize;
-        // SAFETY: each slice has the 64 bytes that are read or written.
+    let (dense, mut taken) = (&values[source..][..64], 0);
+    let mut spread = [[0; 8]; 8];
+    for (eight, bits) in spread.iter_mut().zip(word.to_le_bytes()) {
+        // SAFETY: each has the 16 bytes that are read or written, since at most 56 values have been taken.
         unsafe {
-            let dense = _mm512_loadu_si512(values[source..][..32].as_ptr().cast());
-            let spread = _mm512_maskz_expand_epi16((word >> (32 * half)) as u32, dense);
-            _mm512_storeu_si512(values[first + 32 * half..][..32].as_mut_ptr().cast(), spread);
+            let shuffle = _mm_loadu_si128(SPREAD_2_BYTES[usize::from(bits)].as_ptr().cast());
+            let vector = _mm_loadu_si128(dense.as_ptr().add(taken).cast());
+            _mm_storeu_si128(eight.as_mut_ptr().cast(), _mm_shuffle_epi8(vector, shuffle));
         }
+        taken += bits.count_ones() as usize;
     }
+    values[first..][..64].copy_from_slice(spread.as_flattened());
 }
 
 #[target_feature(enable = "bmi2")]
@@ -123,17 +216,27 @@ pub fn unpack_groups<const WIDTH: usize>(mut bytes: &[u8], groups: &mut [[u16; 8
     groups.len()
 }
 
-/// Appends the entry of each of `codes`, by its lowest five bits.
-#[target_feature(enable = "avx512f")]
-pub fn look_up(entries: [u32; 32], codes: &[[u16; 16]], found: &mut Vec<u32>) {
-    // SAFETY: these are plain data of one size.
-    let [low, high] = unsafe { std::mem::transmute::<[u32; 32], [__m512i; 2]>(entries) };
-    for &codes in codes {
-        // SAFETY: likewise.
-        let values: [u32; 16] = unsafe {
-            let codes = _mm512_cvtepu16_epi32(std::mem::transmute::<[u16; 16], __m256i>(codes));
-            std::mem::transmute(_mm512_permutex2var_epi32(low, codes, high))
-        };
-        found.extend_from_slice(&values);
+/// Appends the entry of each of `codes`, from `entries` that fit in so many `VECTORS`.
+///
+/// # Safety
+///
+/// A `T` must be 4 bytes of plain data.
+#[target_feature(enable = "avx2")]
+pub unsafe fn look_up<T: Copy + Default, const VECTORS: usize>(entries: &[T], codes: &[[u16; 8]], found: &mut Vec<T>) {
+    let mut padded = [[T::default(); 8]; VECTORS];
+    padded.as_flattened_mut()[..entries.len()].copy_from_slice(entries);
+    found.reserve(8 * codes.len());
+    // SAFETY: each array is as long as the vector that is read from it or written to it, and every code gets a value.
+    unsafe {
+        for (codes, slots) in codes.iter().zip(found.spare_capacity_mut().as_chunks_mut::<8>().0) {
+            let codes = _mm256_cvtepu16_epi32(_mm_loadu_si128(codes.as_ptr().cast()));
+            let mut values = _mm256_setzero_si256();
+            for (eight, number) in padded.iter().zip(0..) {
+                let own = _mm256_permutevar8x32_epi32(_mm256_loadu_si256(eight.as_ptr().cast()), codes);
+                values = _mm256_blendv_epi8(values, own, _mm256_cmpgt_epi32(codes, _mm256_set1_epi32(8 * number - 1)));
+            }
+            _mm256_storeu_si256(slots.as_mut_ptr().cast(), values);
+        }
+        found.set_len(found.len() + 8 * codes.len());
     }
 }

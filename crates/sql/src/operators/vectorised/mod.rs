@@ -24,7 +24,9 @@ use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use firstlight_storage::simd;
 
 use self::blend::{blend, can_blend};
+use super::batch::decode;
 use super::metered::over_values;
+use super::of_one_column::OfOneColumn;
 
 type Physical = Arc<dyn PhysicalExpr>;
 
@@ -114,7 +116,11 @@ fn map_doubles(array: &ArrayRef, convert: impl Fn(f64) -> f64) -> Option<ArrayRe
 
 impl PhysicalExpr for Vectorised {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
-        let arguments = self.node.children().into_iter().map(|child| child.evaluate(batch)).collect::<Result<Vec<_>>>();
+        let evaluate = |child: &Physical| match (&self.kernel, child.downcast_ref::<OfOneColumn>()) {
+            (Kernel::Compare(_), Some(child)) => child.encoded(batch).map(ColumnarValue::Array),
+            _ => child.evaluate(batch),
+        };
+        let arguments = self.node.children().into_iter().map(evaluate).collect::<Result<Vec<_>>>();
         if let Kernel::Blend(data_type) = &self.kernel {
             // A branch may have failed on a row that does not take it.
             let blended = arguments.ok().and_then(|mut arguments| {
@@ -125,9 +131,14 @@ impl PhysicalExpr for Vectorised {
             });
             return blended.map_or_else(|| self.node.evaluate(batch), |array| Ok(array.into()));
         }
-        let arguments = arguments?;
+        let mut arguments = arguments?;
         if let Some(array) = self.kernel.apply(&arguments) {
             return Ok(array.into());
+        }
+        for (argument, child) in arguments.iter_mut().zip(self.node.children()) {
+            if let (ColumnarValue::Array(array), true) = (argument, child.is::<OfOneColumn>()) {
+                *array = decode(array)?;
+            }
         }
         let (kernel, input) = over_values(&self.node, &arguments, batch.num_rows())?;
         kernel.evaluate(&input)

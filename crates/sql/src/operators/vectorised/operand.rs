@@ -2,7 +2,7 @@
 
 use arrow::array::ArrayData;
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::ArrowNativeType;
+use arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion::logical_expr::ColumnarValue;
 
 pub(super) struct Operand {
@@ -18,13 +18,13 @@ impl Operand {
         })
     }
 
-    pub fn len(&self) -> usize {
-        self.data.len()
+    pub fn data_type(&self) -> &DataType {
+        self.data.data_type()
     }
 
     /// The bits of the values, as any type of their width.
     pub fn values<T: ArrowNativeType>(&self) -> &[T] {
-        &self.data.buffer(0)[..self.len()]
+        &self.data.buffer(0)[..self.data.len()]
     }
 
     pub fn constant<T: ArrowNativeType>(&self) -> Option<T> {

@@ -4,6 +4,7 @@ use arrow::datatypes::Field;
 use datafusion::common::DFSchema;
 use datafusion::functions::math::expr_fn::{ceil, floor};
 use datafusion::logical_expr::{Expr, binary_expr, col, lit, when};
+use firstlight_model::mix;
 
 use super::*;
 use crate::operators::{Expression, RowBatch};
@@ -39,6 +40,35 @@ fn comparisons_and_cases_give_what_datafusion_does() {
             let second = || first().when(b().is_not_null(), right.clone());
             for case in [first().otherwise(right.clone()), second().end(), second().otherwise(a())] {
                 assert!(assert_as_in_datafusion(&case.unwrap(), &input));
+            }
+        }
+    }
+}
+
+#[test]
+fn dictionaries_are_compared_as_their_values_are() {
+    let column = |seed, entries: u64| {
+        let value = |row| Some(mix(seed, row) % (entries + 1)).filter(|&it| it > 0).map(|it| (it * it) as i64 - 9);
+        Int64Array::from_iter((0..2200).map(value))
+    };
+    let types = [DataType::Int32, DataType::Int64, DataType::Decimal128(24, 2), DataType::Utf8];
+    for (data_type, entries) in types.iter().flat_map(|it| [0, 2, 7, 300].map(|entries| (it, entries))) {
+        let coded = DataType::Dictionary(DataType::UInt16.into(), data_type.clone().into());
+        let rows = |forms: [&DataType; 2]| {
+            let side =
+                |(seed, form)| cast(&cast(&column(seed, entries), data_type).unwrap(), form).unwrap().slice(3, 2190);
+            RowBatch::new((0..).zip(forms).map(side).collect(), 2190)
+        };
+        let (schema, _) = pairs(data_type);
+        let some_null = when(col("b").not_eq(lit(ScalarValue::from(-5).cast_to(data_type).unwrap())), col("b")).end();
+        for right in [col("b"), some_null.unwrap()] {
+            for op in [Op::Eq, Op::NotEq, Op::Lt, Op::LtEq, Op::Gt, Op::GtEq] {
+                let expr = binary_expr(col("a"), op, right.clone());
+                assert!(assert_as_in_datafusion(&expr, &(schema.clone(), rows([data_type; 2]))));
+                let outcomes = |forms| Expression::compile(&expr, &schema).unwrap().test(&rows(forms)).unwrap();
+                for forms in [[&coded, data_type], [data_type, &coded], [&coded; 2]] {
+                    assert_eq!(outcomes(forms), outcomes([data_type; 2]), "{expr} of {forms:?}");
+                }
             }
         }
     }

@@ -3,18 +3,37 @@
 use std::ops::Range;
 
 use arrow::array::{AnyDictionaryArray, Array, ArrayRef, AsArray, DictionaryArray, UInt16Array, make_array};
-use arrow::buffer::{BooleanBuffer, Buffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::{sort_to_indices, take};
-use arrow::datatypes::{ArrowNativeType, ArrowNativeTypeOp, DataType, UInt16Type};
+use arrow::datatypes::{ArrowNativeType, DataType, UInt16Type};
 use arrow::error::ArrowError;
 
+use super::selection::Selection;
 use super::tiles::Tiles;
-use crate::simd;
+use crate::simd::{self, Dictionary};
 
 /// [`DictionaryArray::try_new`], with a check of the codes that the compiler vectorises.
-#[expect(unsafe_code, reason = "Arrow's own check takes longer than unpacking the codes")]
 pub fn dictionary_of(codes: UInt16Array, entries: ArrayRef) -> Result<DictionaryArray<UInt16Type>, ArrowError> {
-    if simd::bounds(codes.values()).is_some_and(|(_, greatest)| usize::from(greatest) >= entries.len()) {
+    let bounds = simd::bounds(codes.values());
+    dictionary_within(bounds, codes, entries)
+}
+
+/// The same for the selected rows of packed codes, whose tiles know their bounds. `nulls` are those of the selected rows.
+pub(super) fn unpack_dictionary(
+    (codes, selection): (&Tiles<u16>, Option<&Selection>),
+    nulls: Option<NullBuffer>,
+    entries: ArrayRef,
+) -> Result<DictionaryArray<UInt16Type>, ArrowError> {
+    dictionary_within(simd::bounds(&codes.maxima), UInt16Array::new(codes.unpack(selection).into(), nulls), entries)
+}
+
+#[expect(unsafe_code, reason = "Arrow's own check takes longer than unpacking the codes")]
+fn dictionary_within(
+    bounds: Option<(u16, u16)>,
+    codes: UInt16Array,
+    entries: ArrayRef,
+) -> Result<DictionaryArray<UInt16Type>, ArrowError> {
+    if bounds.is_some_and(|(_, greatest)| usize::from(greatest) >= entries.len()) {
         return DictionaryArray::try_new(codes, entries);
     }
     // SAFETY: every code names an entry.
@@ -26,11 +45,13 @@ pub fn expand(dictionary: &dyn AnyDictionaryArray) -> Result<ArrayRef, ArrowErro
     let (entries, data) = (dictionary.values(), dictionary.values().to_data());
     let is_plain = entries.null_count() == 0 && !matches!(entries.data_type(), DataType::Interval(_));
     let codes = dictionary.keys().as_primitive_opt::<UInt16Type>().filter(|_| is_plain);
-    let values = match (codes, entries.data_type().primitive_width()) {
+    let values: Buffer = match (codes, entries.data_type().primitive_width()) {
         (Some(codes), Some(4)) => {
-            expand_as(&data.buffer::<u32>(0)[..entries.len()], codes.values(), simd::gathered_words)
+            Dictionary::new(&data.buffer::<u32>(0)[..entries.len()]).expand(codes.values()).into()
         }
-        (Some(codes), Some(8)) => expand_as(&data.buffer::<u64>(0)[..entries.len()], codes.values(), simd::gathered),
+        (Some(codes), Some(8)) => {
+            Dictionary::new(&data.buffer::<u64>(0)[..entries.len()]).expand(codes.values()).into()
+        }
         (Some(codes), Some(16)) => simd::gathered(&data.buffer::<i128>(0)[..entries.len()], codes.values()).into(),
         _ => return take(entries, dictionary.keys(), None),
     };
@@ -38,26 +59,11 @@ pub fn expand(dictionary: &dyn AnyDictionaryArray) -> Result<ArrayRef, ArrowErro
     rows.buffers(vec![values]).build().map(make_array)
 }
 
-/// Evenly spaced entries, such as a cached column's days, are computed rather than looked up.
-fn expand_as<T: ArrowNativeTypeOp + From<u16>>(
-    entries: &[T],
-    codes: &[u16],
-    gather: fn(&[T], &[u16]) -> Vec<T>,
-) -> Buffer {
-    if let [first, second, ..] = *entries {
-        let step = second.sub_wrapping(first);
-        if entries.windows(2).all(|pair| pair[1].sub_wrapping(pair[0]) == step) {
-            return simd::mapped(codes, move |code| first.add_wrapping(step.mul_wrapping(code.into()))).into();
-        }
-    }
-    gather(entries, codes).into()
-}
-
 /// The same column with its entries in order, so that those which pass a comparison are a range of codes.
 pub(super) fn with_sorted_entries(codes: &[u16], entries: &ArrayRef) -> Result<(Vec<u16>, ArrayRef), ArrowError> {
     let (order, mut ranks) = (sort_to_indices(entries, None, None)?, vec![0; entries.len()]);
     order.values().iter().enumerate().for_each(|(rank, &entry)| ranks[entry as usize] = rank as u16);
-    Ok((simd::gathered(&ranks, codes), take(entries, &order, None)?))
+    Ok((Dictionary::new(&ranks).expand(codes), take(entries, &order, None)?))
 }
 
 /// A column's codes, packed or not.
@@ -99,7 +105,7 @@ impl<Code: ArrowNativeType> Codes for [Code] {
 
 impl Codes for Tiles<u16> {
     fn passing(&self, passes: impl Fn(u32) -> bool + Copy) -> BooleanBuffer {
-        self.test(|min, max| (min == max).then(|| passes(min.into())), move |code| passes(code.into()))
+        self.test(|_, _| None, move |code| passes(code.into()))
     }
 
     fn in_range(&self, range: Range<usize>) -> BooleanBuffer {

@@ -6,6 +6,7 @@
 //! dictionary. Entries that are numbers come back sorted.
 
 mod codes;
+mod divisor;
 mod file;
 mod numbers;
 mod selection;
@@ -21,7 +22,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, UInt16Type};
 use arrow::error::ArrowError;
 
-use self::codes::{Codes, with_sorted_entries};
+use self::codes::{Codes, unpack_dictionary, with_sorted_entries};
 pub use self::codes::{count_marks, dictionary_of, expand, gather_bits};
 use self::numbers::{Numbers, without_nulls};
 pub use self::numbers::{as_decimals, packed_bits};
@@ -104,8 +105,7 @@ impl PackedColumn {
                 data.add_buffer(numbers.unpack(selection)).build().map(make_array)
             }
             Values::Dictionary { codes, entries } => {
-                let codes = UInt16Array::new(codes.unpack(selection, |code| code).into(), nulls);
-                Ok(Arc::new(dictionary_of(codes, entries.unpack(None)?)?))
+                Ok(Arc::new(unpack_dictionary((codes, selection), nulls, entries.unpack(None)?)?))
             }
             Values::Unpacked(array) => selection.map_or_else(|| Ok(array.clone()), |it| it.filter(array)),
         }

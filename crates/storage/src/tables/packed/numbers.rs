@@ -10,8 +10,11 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use serde::{Deserialize, Serialize};
 
+use super::TILE_ROWS;
+use super::divisor::{Divisor, common_step};
 use super::selection::Selection;
 use super::tiles::Tiles;
+use crate::simd;
 
 /// The scales at which floats that people wrote as decimals are whole.
 const FLOAT_SCALES: [f64; 6] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e6];
@@ -47,16 +50,14 @@ pub(super) enum Offsets {
 impl Numbers {
     /// `None` unless every value of the array fits in 64 bits.
     pub fn pack(array: &ArrayRef) -> Option<Numbers> {
-        let (mut integers, native) = to_integers(array)?;
-        let base = *integers.iter().min()?;
-        integers.iter_mut().for_each(|integer| *integer = integer.wrapping_sub(base));
-        let step = common_step(&integers);
-        if step > 1 {
-            integers.iter_mut().for_each(|offset| *offset = (*offset as u64 / u64::from(step)) as i64);
-        }
-        let offsets = match integers.iter().fold(0, |bits, offset| bits | offset) >> 32 {
-            0 => Offsets::Narrow(Tiles::pack(&Vec::from_iter(integers.iter().map(|&offset| offset as u32)))),
-            _ => Offsets::Wide(Tiles::pack(&Vec::from_iter(integers.into_iter().map(|offset| offset as u64)))),
+        let (integers, native) = to_integers(array)?;
+        let (base, greatest) = simd::bounds(&integers)?;
+        let step = u32::try_from(common_step(&integers, base)).unwrap_or(1).max(1);
+        let divisor = Divisor::new(step.into());
+        let offset = move |integer: i64| divisor.divide_exactly(integer.wrapping_sub(base) as u64);
+        let offsets = match offset(greatest) >> 32 {
+            0 => Offsets::Narrow(Tiles::pack(&simd::mapped(&integers, move |integer| offset(integer) as u32))),
+            _ => Offsets::Wide(Tiles::pack(&simd::mapped(&integers, offset))),
         };
         Some(Numbers { frame: Frame { base, step, native }, offsets })
     }
@@ -112,7 +113,7 @@ impl Numbers {
         let &greatest = tiles.maxima.iter().max().filter(|&&greatest| greatest < entries_max.into())?;
         let Frame { base, step, .. } = self.frame;
         let entries = (0..greatest + 1).map(|offset| i128::from(base + i64::from(step) * i64::from(offset)));
-        Some((tiles.unpack(selection, |offset| offset as u16), entries.collect()))
+        Some((tiles.unpack_as(selection, |offset| offset as u16), entries.collect()))
     }
 
     fn test(&self, passes: impl Fn(i64) -> bool + Copy) -> BooleanBuffer {
@@ -128,10 +129,10 @@ impl Numbers {
         let (base, step) = (self.frame.base, u64::from(self.frame.step));
         let above_base = move |distance: u64| convert(base.wrapping_add_unsigned(distance));
         match &self.offsets {
-            Offsets::Narrow(tiles) if step == 1 => tiles.unpack(selection, move |offset| above_base(offset.into())),
-            Offsets::Narrow(tiles) => tiles.unpack(selection, move |offset| above_base(step * u64::from(offset))),
-            Offsets::Wide(tiles) if step == 1 => tiles.unpack(selection, above_base),
-            Offsets::Wide(tiles) => tiles.unpack(selection, move |offset| above_base(step * offset)),
+            Offsets::Narrow(tiles) if step == 1 => tiles.unpack_as(selection, move |offset| above_base(offset.into())),
+            Offsets::Narrow(tiles) => tiles.unpack_as(selection, move |offset| above_base(step * u64::from(offset))),
+            Offsets::Wide(tiles) if step == 1 => tiles.unpack_as(selection, above_base),
+            Offsets::Wide(tiles) => tiles.unpack_as(selection, move |offset| above_base(step * offset)),
         }
     }
 }
@@ -145,8 +146,12 @@ fn to_integers(array: &ArrayRef) -> Option<(Vec<i64>, Native)> {
             as_decimals(&floats).map_or_else(bits, |(integers, scale)| (integers, Native::Float { scale }))
         }
         (DataType::Decimal128(..), _) => {
-            let decimals = without_nulls(array.as_primitive::<Decimal128Type>().values(), nulls);
-            (decimals.into_iter().map(i64::try_from).collect::<Result<_, _>>().ok()?, Native::Bits128)
+            let decimals = array.as_primitive::<Decimal128Type>();
+            let fits = |decimal: i128| i64::try_from(decimal).is_ok();
+            if !decimals.values().iter().copied().all(fits) && !decimals.iter().flatten().all(fits) {
+                return None;
+            }
+            (without_nulls(&simd::mapped(decimals.values(), |decimal| decimal as i64), nulls), Native::Bits128)
         }
         (DataType::Interval(_), _) => return None,
         (_, 8) => (without_nulls(&data.buffer::<i64>(0)[..array.len()], nulls), Native::Bits64),
@@ -160,7 +165,7 @@ fn to_integers(array: &ArrayRef) -> Option<(Vec<i64>, Native)> {
 
 /// About how many bits each of these numbers takes once packed.
 pub fn packed_bits(array: &ArrayRef) -> usize {
-    match to_integers(array).and_then(|(integers, _)| crate::simd::bounds(&integers)) {
+    match to_integers(array).and_then(|(integers, _)| simd::bounds(&integers)) {
         Some((least, greatest)) => (u64::BITS - greatest.abs_diff(least).leading_zeros()) as usize,
         None => array.data_type().primitive_width().map_or(1, |bytes| 8 * bytes),
     }
@@ -172,11 +177,18 @@ pub fn as_decimals(floats: &[f64]) -> Option<(Vec<i64>, f64)> {
 }
 
 fn scaled(floats: &[f64], scale: f64) -> Option<Vec<i64>> {
-    let whole = |&float: &f64| {
-        let integer = (float * scale + 0.5_f64.copysign(float)) as i64;
-        ((integer as f64 / scale).to_bits() == float.to_bits()).then_some(integer)
-    };
-    floats.iter().map(whole).collect()
+    let whole = move |float: f64| (float * scale + 0.5_f64.copysign(float)) as i64;
+    let mut integers = Vec::with_capacity(floats.len());
+    // A scale that does not serve nearly always fails on the first values.
+    for floats in floats.chunks(TILE_ROWS) {
+        let first = integers.len();
+        simd::extend_mapped(&mut integers, floats, whole);
+        let comes_back = move |integer: i64, float: f64| (integer as f64 / scale).to_bits() == float.to_bits();
+        if !simd::zipped(&integers[first..], floats, comes_back).iter().fold(true, |all, one| all & one) {
+            return None;
+        }
+    }
+    Some(integers)
 }
 
 /// A copy with a neighbour's value under each NULL, so that no NULL widens its tile.
@@ -187,20 +199,4 @@ pub(super) fn without_nulls<T: Copy + Default>(values: &[T], nulls: Option<&Null
         (!nulls.inner()).set_indices().for_each(|row| filled[row] = if row == 0 { first } else { filled[row - 1] });
     }
     filled
-}
-
-/// The greatest common divisor of some unsigned offsets, or 1 if that has over 32 bits.
-fn common_step(offsets: &[i64]) -> u32 {
-    let mut divisor = 0;
-    for &offset in offsets {
-        let mut next = offset as u64;
-        while divisor != 0 {
-            (next, divisor) = (divisor, next % divisor);
-        }
-        divisor = next;
-        if divisor == 1 {
-            break;
-        }
-    }
-    u32::try_from(divisor).unwrap_or(1).max(1)
 }

@@ -1,6 +1,4 @@
 //! The rows of a batch that have passed a filter, and how to pick them out of each column, tile by tile.
-//!
-//! A processor that can compress a vector by a mask needs only the mask. Any other uses a selection vector.
 
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -15,21 +13,6 @@ use super::codes::dictionary_of;
 use super::{TILE_ROWS, TILE_WORDS};
 use crate::simd;
 
-/// For each byte, the positions of its set bits, and how many those are.
-static SET_BITS: ([[u16; 8]; 256], [u8; 256]) = {
-    let (mut positions, mut counts) = ([[0; 8]; 256], [0; 256]);
-    let mut place = 0;
-    while place < 256 * 8 {
-        let (byte, bit) = (place / 8, place % 8);
-        if byte >> bit & 1 == 1 {
-            positions[byte][counts[byte] as usize] = bit as u16;
-            counts[byte] += 1;
-        }
-        place += 1;
-    }
-    (positions, counts)
-};
-
 /// Values that lie this far apart are picked one by one, so that those between are not read.
 const SPARSE_BYTES: usize = 128;
 
@@ -40,8 +23,6 @@ pub struct Selection {
     words: Vec<u64>,
     /// How many rows are selected before each tile, and then in all.
     tile_starts: Vec<usize>,
-    /// Each selected row's position in its tile.
-    places: OnceCell<Vec<u16>>,
     /// The selected rows, for when they are few.
     rows: OnceCell<Vec<u32>>,
     /// The same rows, for the columns that are left to Arrow.
@@ -67,8 +48,8 @@ impl Selection {
                 }
             },
         );
-        let (places, rows, predicate) = Default::default();
-        Selection { mask: mask.clone(), words, tile_starts, places, rows, predicate }
+        let (rows, predicate) = Default::default();
+        Selection { mask: mask.clone(), words, tile_starts, rows, predicate }
     }
 
     /// How many rows are selected.
@@ -108,13 +89,10 @@ impl Selection {
 
     /// The selected rows' bits.
     pub fn filter_bits(&self, bits: &BooleanBuffer) -> BooleanBuffer {
-        match simd::compress_bits(simd::words_of(bits).into_iter(), &self.words, self.count()) {
-            Some(words) => BooleanBuffer::new(words.into(), 0, self.count()),
-            None => {
-                let filtered = self.predicate().filter(&BooleanArray::from(bits.clone()));
-                filtered.expect("a column is as long as its batch").as_boolean().values().clone()
-            }
-        }
+        simd::compress_bits(bits, &self.words, self.count()).unwrap_or_else(|| {
+            let filtered = self.predicate().filter(&BooleanArray::from(bits.clone()));
+            filtered.expect("a column is as long as its batch").as_boolean().values().clone()
+        })
     }
 
     /// The selected rows' NULLs, if they have any.
@@ -127,20 +105,8 @@ impl Selection {
         self.tile_starts[tile + 1] - self.tile_starts[tile]
     }
 
-    /// Moves a tile's selected values to its front, and returns those.
-    pub(super) fn compress<'a, T: ArrowNativeType>(&self, tile: usize, values: &'a mut [T; TILE_ROWS]) -> &'a [T] {
-        let (count, mask) = (self.count_in(tile), &self.words[tile * TILE_WORDS..]);
-        if count < TILE_ROWS && simd::compress(values.as_chunks_mut().0, mask).is_none() {
-            self.compress_by_places(tile, values);
-        }
-        &values[..count]
-    }
-
-    pub(super) fn compress_by_places<T: Copy>(&self, tile: usize, values: &mut [T; TILE_ROWS]) {
-        let places = &self.places()[self.tile_starts[tile]..self.tile_starts[tile + 1]];
-        for (row, &place) in (0..TILE_ROWS).zip(places) {
-            values[row] = values[usize::from(place) % TILE_ROWS];
-        }
+    pub(super) fn words_in(&self, tile: usize) -> &[u64; TILE_WORDS] {
+        &self.words.as_chunks().0[tile]
     }
 
     /// The selected rows' values.
@@ -148,15 +114,14 @@ impl Selection {
         if size_of_val(values) >= SPARSE_BYTES * self.count() {
             return self.rows().iter().map(|&row| values[row as usize]).collect();
         }
-        let (mut filtered, mut copy) = (Vec::with_capacity(self.count()), [T::default(); TILE_ROWS]);
-        for (tile, values) in values.chunks(TILE_ROWS).enumerate().filter(|&(tile, _)| self.count_in(tile) > 0) {
-            if self.count_in(tile) == values.len() {
-                filtered.extend_from_slice(values);
-                continue;
-            }
-            copy[..values.len()].copy_from_slice(values);
-            filtered.extend_from_slice(self.compress(tile, &mut copy));
-        }
+        let (mut filtered, (whole, rest)) = (Vec::with_capacity(self.count() + simd::SLACK), values.as_chunks());
+        simd::extend_selected(
+            &mut filtered,
+            &self.words[..whole.len()],
+            #[inline(always)]
+            move |word| whole[word],
+        );
+        filtered.extend((0..rest.len()).filter(|row| self.words[whole.len()] >> row & 1 == 1).map(|row| rest[row]));
         filtered
     }
 
@@ -164,10 +129,12 @@ impl Selection {
     fn rows(&self) -> &[u32] {
         self.rows.get_or_init(|| {
             let mut rows = Vec::with_capacity(self.count());
-            let places: [u16; TILE_ROWS] = std::array::from_fn(|place| place as u16);
+            let mut places = Vec::with_capacity(TILE_ROWS + simd::SLACK);
+            let all_places: [u16; TILE_ROWS] = std::array::from_fn(|place| place as u16);
             for tile in (0..self.tile_starts.len() - 1).filter(|&tile| self.count_in(tile) > 0) {
-                let (first, mut places) = ((tile * TILE_ROWS) as u32, places);
-                simd::extend_mapped(&mut rows, self.compress(tile, &mut places), move |place| first + u32::from(place));
+                places.clear();
+                simd::extend_selected(&mut places, self.words_in(tile), |word| all_places.as_chunks().0[word]);
+                simd::extend_mapped(&mut rows, &places, move |place| (tile * TILE_ROWS) as u32 + u32::from(place));
             }
             rows
         })
@@ -175,20 +142,5 @@ impl Selection {
 
     fn predicate(&self) -> &FilterPredicate {
         self.predicate.get_or_init(|| FilterBuilder::new(&self.mask.clone().into()).optimize().build())
-    }
-
-    fn places(&self) -> &[u16] {
-        self.places.get_or_init(|| {
-            // Eight positions are written for each byte, whatever its bits, so that no branch depends on them.
-            let (mut places, mut count) = (vec![0; self.count() + 8], 0);
-            for (number, word) in self.words.iter().enumerate().filter(|(_, word)| **word != 0) {
-                for (part, byte) in word.to_le_bytes().into_iter().map(usize::from).enumerate() {
-                    let first = (number % TILE_WORDS * 64 + 8 * part) as u16;
-                    places[count..count + 8].copy_from_slice(&SET_BITS.0[byte].map(|bit| first + bit));
-                    count += usize::from(SET_BITS.1[byte]);
-                }
-            }
-            places
-        })
     }
 }

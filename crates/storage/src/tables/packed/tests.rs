@@ -6,6 +6,7 @@ use arrow::datatypes::{Int64Type, TimeUnit};
 use firstlight_model::mix;
 
 use super::*;
+use crate::simd::at_every_width;
 
 fn mask(rows: usize, one_in: u64) -> BooleanBuffer {
     BooleanBuffer::collect_bool(rows, |row| mix(one_in, row as u64).is_multiple_of(one_in))
@@ -65,29 +66,13 @@ fn any_rows_of_any_type_come_back_bit_for_bit() {
         {
             let selection = Selection::new(&mask);
             let expected = filter(&array, &BooleanArray::from(mask)).unwrap();
-            assert_eq!(&packed.unpack(Some(&selection)).unwrap(), &expected);
+            at_every_width(|| assert_eq!(&packed.unpack(Some(&selection)).unwrap(), &expected));
             let plain = |array: &ArrayRef| cast(array, &packed.data_type).unwrap();
             assert_eq!(&plain(&packed.unpack_encoded(Some(&selection)).unwrap()), &plain(&expected));
             if let Some(dictionary) = expected.as_any_dictionary_opt() {
                 assert_eq!(&expand(dictionary).unwrap(), &plain(&expected));
             }
             assert_eq!(&selection.filter(&array).unwrap(), &expected);
-        }
-    }
-}
-
-#[test]
-fn a_selection_vector_picks_what_compressing_does() {
-    for one_in in [1, 2, 9, 700] {
-        let mask = mask(2500, one_in);
-        let selection = Selection::new(&mask);
-        for tile in 0..3 {
-            let rows: [u32; TILE_ROWS] = std::array::from_fn(|row| (tile * TILE_ROWS + row) as u32);
-            let expected = Vec::from_iter(mask.set_indices_u32().filter(|&row| row as usize / TILE_ROWS == tile));
-            assert_eq!(selection.compress(tile, &mut rows.clone()), expected);
-            let mut by_places = rows;
-            selection.compress_by_places(tile, &mut by_places);
-            assert_eq!(by_places[..expected.len()], expected);
         }
     }
 }
@@ -149,7 +134,12 @@ fn tiles_of_every_width_come_back() {
     fn check<L: tiles::Lane>(narrow: fn(u64) -> L) {
         for width in 1..=L::T {
             let values = Vec::from_iter((0..1500).map(|row| narrow(mix(width as u64, row) >> (64 - width))));
-            assert_eq!(Tiles::pack(&values).unpack(None, |value| value), values, "{width} of {} bits", L::T);
+            let (tiles, middle) = (Tiles::pack(&values), values[7]);
+            at_every_width(|| {
+                assert_eq!(tiles.unpack(None), values, "{width} of {} bits", L::T);
+                let expected = BooleanBuffer::from_iter(values.iter().map(|&value| value < middle));
+                assert_eq!(tiles.test(|_, _| None, move |value| value < middle), expected);
+            });
         }
     }
     check(|value| value as u16);

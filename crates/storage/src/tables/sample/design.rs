@@ -18,7 +18,7 @@ use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level, SampleKey, mix};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::key::{fingerprints, unhashable};
+use super::key::{for_each_fingerprint, unhashable};
 use super::sizing::{default_one_in, one_in_for_an_id};
 use crate::simd;
 use crate::tables::{Format, Table};
@@ -92,16 +92,28 @@ impl SampleDesign {
 
     /// The rank of each of these values of the design's key. NULL and heavy hitters have none.
     pub fn ranks_of_keys(&self, values: &ArrayRef) -> Result<Vec<Option<u64>>, Failure> {
+        let mut ranks = Vec::with_capacity(values.len());
+        self.for_each_rank(values, |_, rank| ranks.push(rank)).map(|()| ranks)
+    }
+
+    /// Gives `visit` each row's number, and what [`ranks_of_keys`](Self::ranks_of_keys) has for it.
+    pub fn for_each_rank(&self, values: &ArrayRef, mut visit: impl FnMut(usize, Option<u64>)) -> Result<(), Failure> {
         let heavy_hitters = self.key.as_ref().map_or(&[][..], |key| &key.heavy_hitters);
         // Nearly every value is told from the heavy hitters by one bit, which is far quicker than a search.
         let mut may_be_heavy = [0_u8; 1 << (u16::BITS - 3)];
         heavy_hitters.iter().for_each(|&heavy| set_bit(&mut may_be_heavy, usize::from(heavy as u16)));
-        let rank = |fingerprint: u64| {
-            let is_heavy = get_bit(&may_be_heavy, usize::from(fingerprint as u16))
+        let (seed, may_be_heavy) = (self.seed, &may_be_heavy);
+        let rank = move |fingerprint: u64| {
+            let is_heavy = get_bit(may_be_heavy, usize::from(fingerprint as u16))
                 && heavy_hitters.binary_search(&fingerprint).is_ok();
-            (!is_heavy).then(|| mix(self.seed, fingerprint))
+            (!is_heavy).then(|| mix(seed, fingerprint))
         };
-        Ok(fingerprints(values).map_err(unhashable)?.into_iter().map(|it| it.and_then(rank)).collect())
+        let visited = for_each_fingerprint(
+            values,
+            #[inline(always)]
+            move |row, fingerprint| visit(row, fingerprint.and_then(rank)),
+        );
+        visited.map_err(unhashable)
     }
 
     /// Rows of a lower rank than this are in `level` or a lower one.
@@ -142,7 +154,8 @@ impl Ranks {
             let (file_key, mut words) = (self.file_key, vec![0; rows.div_ceil(64)]);
             let places: [u64; 512] = std::array::from_fn(|place| place as u64);
             for (words, first) in words.chunks_mut(places.len() / 64).zip((first..).step_by(places.len())) {
-                simd::test_each(words, places.as_chunks().0, move |place| mix(file_key, first + place) >= limit);
+                let places = &places[..64 * words.len()];
+                simd::mark_pairs(words, places, places, move |place, _| mix(file_key, first + place) >= limit);
             }
             return BooleanBuffer::new(words.into(), 0, rows).into();
         }

@@ -13,7 +13,8 @@
 
 use std::collections::HashMap;
 
-use arrow::array::{ArrayRef, AsArray, downcast_integer_array};
+use arrow::array::{Array, ArrayRef, AsArray, downcast_integer_array};
+use arrow::buffer::NullBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type};
 use arrow::error::ArrowError;
@@ -43,20 +44,37 @@ const HEAVY_HITTERS_MAX: usize = 1024;
 
 /// The fingerprint of each of a key column's values, and `None` for NULL.
 pub(super) fn fingerprints(values: &ArrayRef) -> Result<Vec<Option<u64>>, ArrowError> {
-    let of_integer = |integer: i128| xxh3_64(&integer.to_le_bytes());
-    let array = values.as_ref();
-    Ok(downcast_integer_array!(
-        array => array.iter().map(|value| Some(of_integer(value?.into()))).collect(),
-        DataType::Decimal128(..) => {
-            array.as_primitive::<Decimal128Type>().iter().map(|value| value.map(of_integer)).collect()
+    let mut all = Vec::with_capacity(values.len());
+    for_each_fingerprint(values, |_, fingerprint| all.push(fingerprint)).map(|()| all)
+}
+
+/// Gives `visit` each row's number, and what [`fingerprints`] has for it.
+pub(super) fn for_each_fingerprint(
+    values: &ArrayRef,
+    mut visit: impl FnMut(usize, Option<u64>),
+) -> Result<(), ArrowError> {
+    #[inline(always)]
+    fn of_integers<T: Copy + Into<i128>>(
+        (integers, nulls): (&[T], Option<&NullBuffer>),
+        mut visit: impl FnMut(usize, Option<u64>),
+    ) {
+        for (row, &integer) in integers.iter().enumerate() {
+            let is_valid = nulls.is_none_or(|nulls| nulls.is_valid(row));
+            visit(row, is_valid.then_some(xxh3_64(&integer.into().to_le_bytes())));
         }
-        DataType::Binary => array.as_binary::<i32>().iter().map(|value| value.map(xxh3_64)).collect(),
-        DataType::Dictionary(_, of_values) => fingerprints(&cast(array, of_values)?)?,
+    }
+    let array = values.as_ref();
+    downcast_integer_array!(
+        array => of_integers((array.values(), array.nulls()), visit),
+        DataType::Decimal128(..) => of_integers((array.as_primitive::<Decimal128Type>().values(), array.nulls()), visit),
+        DataType::Binary => array.as_binary::<i32>().iter().enumerate().for_each(|(row, it)| visit(row, it.map(xxh3_64))),
+        DataType::Dictionary(_, of_values) => for_each_fingerprint(&cast(array, of_values)?, visit)?,
         other => match hashed_type(other) {
-            Some(hashed) => fingerprints(&cast(array, &hashed)?)?,
+            Some(hashed) => for_each_fingerprint(&cast(array, &hashed)?, visit)?,
             None => return Err(ArrowError::InvalidArgumentError(format!("{other} is no type for a key"))),
         }
-    ))
+    );
+    Ok(())
 }
 
 /// The type in which a key of this type is hashed. Floats have none, since equal ones may differ in their bits.
