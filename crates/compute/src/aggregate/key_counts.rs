@@ -62,21 +62,21 @@ impl Aggregation {
         self.with_observations(page, numbers, &ends)
     }
 
-    /// The same page, with each key that a group counts observed in its sampling unit. `unit_of` gives the number of that
-    /// unit for each of some keys, or `None` to leave the key out.
+    /// The same page, with each key that a group counts observed in its sampling unit. Of some keys, `units_of` lists
+    /// those that are sampled, in order, each as its position and the number of its unit.
     pub fn observe_keys(
         &self,
         page: Page,
-        unit_of: impl Fn(&ArrayRef) -> Result<Vec<Option<BlockId>>>,
+        units_of: impl Fn(&ArrayRef) -> Result<Vec<(u32, BlockId)>>,
     ) -> Result<Page> {
         let mut counted = Vec::new();
         for (state, retired) in self.layout.states.iter().zip(self.states(&page)) {
             let State::RetiredKeys { all, encoding } = state else { continue };
             let Some(measure) = self.layout.measure_of(*all) else { continue };
             let [all, retired] = [&self.states(&page)[*all], retired].map(Lists::new);
-            counted.push((measure, unit_of(&encoding.decode(&all.values)?)?, all.offsets));
-            let retire = |unit: Option<BlockId>| Some(replicate_number(RETIRED, replicate_of(unit?)?.1 as u64));
-            let units = unit_of(&encoding.decode(&retired.values)?)?.into_iter().map(retire).collect();
+            counted.push((measure, units_of(&encoding.decode(&all.values)?)?, all.offsets));
+            let retire = |(key, unit)| Some((key, replicate_number(RETIRED, replicate_of(unit)?.1 as u64)));
+            let units = units_of(&encoding.decode(&retired.values)?)?.into_iter().filter_map(retire).collect();
             counted.push((measure, units, retired.offsets));
         }
         let Some(observations) = self.observations(&page) else { return Ok(page) };
@@ -91,7 +91,8 @@ impl Aggregation {
             }
             for &(measure, ref units, ref offsets) in &counted {
                 let place = |unit: BlockId| (unit - READ_WHOLE) as usize;
-                for &unit in units[offsets[row]..offsets[row + 1]].iter().flatten() {
+                let [first, end] = [row, row + 1].map(|row| units.partition_point(|it| (it.0 as usize) < offsets[row]));
+                for &(_, unit) in &units[first..end] {
                     seen.extend((keys_in_unit[place(unit)] == 0).then_some(unit));
                     keys_in_unit[place(unit)] += 1;
                 }

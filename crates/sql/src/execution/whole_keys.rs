@@ -12,7 +12,8 @@
 //! finish   the partitions' outer state, merged -> an estimate, just as if the inner groups were sampled rows
 //! ```
 
-use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
+use arrow::array::{ArrayRef, BooleanBufferBuilder};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use bytes::Bytes;
 use firstlight_compute::aggregate::{READ_WHOLE, RETIRED, level_number, replicate_number};
@@ -33,6 +34,10 @@ use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::{Grouping, Pipeline, RowBatch};
 
+/// A page has a few sampled groups for each unit, and each unit is aggregated apart. So they wait until they take this much.
+const WAITING_BYTES_MAX: usize = 1 << 20;
+const WAITING_PAGES_MAX: usize = 256;
+
 /// Builds the early answers of a query that counts keys.
 pub(super) struct WholeKeys {
     design: SampleDesign,
@@ -42,16 +47,9 @@ pub(super) struct WholeKeys {
     nested: Option<InnerGroups>,
 }
 
-/// How much of a key the whole levels of a cut hold.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Holding {
-    /// All its rows. This is the number of its random group.
-    Whole(BlockId),
-    /// A sample of its rows: it is a heavy hitter, or NULL.
-    Heavy,
-    /// None.
-    Nothing,
-}
+/// A key that the whole levels of a cut hold rows of: its position among some keys, and its sampling unit. That is its random
+/// group if they hold all its rows. It is [`READ_WHOLE`] if they hold a sample of them, as of a heavy hitter or of NULL.
+type HeldKey = (u32, BlockId);
 
 /// The reducers' part of an aggregate of aggregates.
 struct InnerGroups {
@@ -88,19 +86,13 @@ impl WholeKeys {
         coverage: &Coverage,
     ) -> firstlight_compute::Result<EarlyResult> {
         let levels = self.scan.whole_levels(&coverage.cut);
+        let held = |keys: &ArrayRef| held_keys(&self.design, keys, levels);
         let Some(nested) = &self.nested else {
-            let number = |holding| match holding {
-                Holding::Whole(unit) => Some(unit),
-                Holding::Heavy => Some(READ_WHOLE),
-                Holding::Nothing => None,
-            };
-            let numbers = |keys: &ArrayRef| Ok(holdings(&self.design, keys, levels)?.into_iter().map(number).collect());
-            let observed = state.map(|page| grouping.aggregation.observe_keys(page?, numbers));
+            let observed = state.map(|page| grouping.aggregation.observe_keys(page?, held));
             return Ok(EarlyResult::alone(answers.reduce(grouping, Box::new(observed), coverage)?, coverage));
         };
-        let holdings = |keys: &ArrayRef| holdings(&self.design, keys, levels);
         let mut heavy = Vec::new();
-        let outcome = nested.reduce(grouping, state, coverage, holdings, &mut heavy);
+        let outcome = nested.reduce(grouping, state, coverage, held, &mut heavy);
         // Retiring a key changes what is observed of it, and observations cannot be taken back.
         let watched = outcome.is_ok().then_some(heavy).filter(|_| nested.outer.can_follow() && !self.retires);
         Ok(EarlyResult { bytes: nested.outer.encode(outcome, coverage)?, coverage: coverage.clone(), watched })
@@ -117,10 +109,10 @@ impl WholeKeys {
         let is_alike = |nested: &&InnerGroups| nested.estimator.scales_alike(&earlier.coverage, coverage);
         let Some(nested) = self.nested.as_ref().filter(is_alike) else { return Ok(None) };
         let levels = self.scan.whole_levels(&coverage.cut);
-        let (holdings, mut heavy) = (|keys: &ArrayRef| holdings(&self.design, keys, levels), Vec::new());
-        let removed = nested.reduce(grouping, before, coverage, holdings, &mut Vec::new());
+        let (held, mut heavy) = (|keys: &ArrayRef| held_keys(&self.design, keys, levels), Vec::new());
+        let removed = nested.reduce(grouping, before, coverage, held, &mut Vec::new());
         // The whole pass will meet any failure too, and knows what to make of it.
-        let (Ok(removed), Ok(new)) = (removed, nested.reduce(grouping, after, coverage, holdings, &mut heavy)) else {
+        let (Ok(removed), Ok(new)) = (removed, nested.reduce(grouping, after, coverage, held, &mut heavy)) else {
             return Ok(None);
         };
         let Some(state) = nested.outer.changed(&earlier.bytes, removed, new)? else { return Ok(None) };
@@ -142,29 +134,31 @@ impl WholeKeys {
     }
 }
 
-/// What the first so many `levels` of a sample of this `design` hold of each of these keys.
-pub(super) fn holdings(design: &SampleDesign, keys: &ArrayRef, levels: Level) -> Result<Vec<Holding>, Failure> {
-    let Some(highest) = levels.checked_sub(1) else { return Ok(vec![Holding::Nothing; keys.len()]) };
-    let limit = design.rank_limit(highest);
-    let holding = |rank: Option<u64>| match rank {
-        None => Holding::Heavy,
+/// Those of `keys` that the first so many `levels` of a sample of this `design` hold rows of, in order.
+pub(super) fn held_keys(design: &SampleDesign, keys: &ArrayRef, levels: Level) -> Result<Vec<HeldKey>, Failure> {
+    let Some(highest) = levels.checked_sub(1) else { return Ok(Vec::new()) };
+    let (limit, mut held) = (design.rank_limit(highest), Vec::new());
+    design.for_each_rank(keys, |row, rank| match rank {
+        None => held.push((row as u32, READ_WHOLE)),
         // Only sums over all the whole levels are used, so every key is observed as if it were of the lowest.
-        Some(rank) if rank < limit => Holding::Whole(replicate_number(0, rank)),
-        Some(_) => Holding::Nothing,
-    };
-    Ok(design.ranks_of_keys(keys)?.into_iter().map(holding).collect())
+        Some(rank) if rank < limit => held.push((row as u32, replicate_number(0, rank))),
+        Some(_) => {}
+    })?;
+    Ok(held)
 }
 
-/// The sampled ones of a page's inner `groups` that a block has shown, each carrying its random group of retired keys.
-fn retired(groups: &RowBatch, holdings: &[Holding], retirements: &[i64]) -> Result<RowBatch> {
-    let units = holdings.iter().enumerate().filter_map(|(row, holding)| match holding {
-        Holding::Whole(unit) if retirements[row] > 0 => {
-            Some((row as u32, unit - level_number(0) + level_number(RETIRED)))
-        }
-        _ => None,
-    });
-    let (rows, units): (Vec<_>, Vec<_>) = units.unzip();
-    Ok(carrying(groups.take(&rows.into())?, units.into()))
+/// The `groups` of these `keys`, each carrying its unit.
+fn groups_of(groups: &RowBatch, keys: impl Iterator<Item = HeldKey>) -> Result<RowBatch> {
+    let (rows, units): (Vec<_>, Vec<_>) = keys.unzip();
+    Ok(carrying(groups.take(&rows.into())?.unshared()?, units.into()))
+}
+
+/// Marks these `keys` among so many.
+fn marks_of<'a>(keys: impl IntoIterator<Item = &'a HeldKey>, count: usize) -> BooleanBuffer {
+    let mut marks = BooleanBufferBuilder::new(count);
+    marks.append_n(count, false);
+    keys.into_iter().for_each(|&(row, _)| marks.set_bit(row as usize, true));
+    marks.finish()
 }
 
 impl InnerGroups {
@@ -196,49 +190,60 @@ impl InnerGroups {
         inner: &Grouping,
         state: Pages<'_>,
         coverage: &Coverage,
-        holdings: impl Fn(&ArrayRef) -> firstlight_compute::Result<Vec<Holding>>,
+        held: impl Fn(&ArrayRef) -> firstlight_compute::Result<Vec<HeldKey>>,
         heavy_hashes: &mut Vec<u32>,
     ) -> Result<OuterState<Vec<Page>>> {
         let sample = self.estimator.at(coverage)?;
         let mut pages = OuterState::<Vec<Page>>::default();
+        let (mut waiting, mut waiting_bytes) = (Vec::new(), 0);
         for page in state {
             let page = page?;
             let groups = inner.evaluate(&page)?;
-            let holdings = holdings(&groups.columns[self.key_place])?;
-            let mask = |test: fn(&Holding) -> bool| BooleanArray::from_iter(holdings.iter().map(|it| Some(test(it))));
+            let (heavy, whole): (Vec<_>, Vec<_>) =
+                held(&groups.columns[self.key_place])?.into_iter().partition(|&(_, unit)| unit == READ_WHOLE);
 
-            let units = holdings.iter().filter_map(|holding| match holding {
-                Holding::Whole(unit) => Some(*unit),
-                _ => None,
-            });
-            let whole = groups.filter(&mask(|it| matches!(it, Holding::Whole(_))))?;
-            self.fold(&mut pages.whole, carrying(whole, UInt32Array::from_iter_values(units)))?;
+            // A sampled group that a block has shown comes a second time, in its random group of retired keys.
+            let is_retired = |row| sample.is_narrowing && inner.aggregation.retirements(&page)[row as usize] > 0;
+            let retired = whole.iter().filter(|&&(row, _)| is_retired(row));
+            let retired = retired.map(|&(row, unit)| (row, unit - level_number(0) + level_number(RETIRED)));
+            let sampled = groups_of(&groups, whole.iter().copied().chain(retired))?;
+            waiting_bytes += sampled.bytes();
+            waiting.extend(Some(sampled).filter(|sampled| sampled.count > 0));
+            if waiting_bytes >= WAITING_BYTES_MAX || waiting.len() >= WAITING_PAGES_MAX {
+                self.fold(&mut pages.whole, &std::mem::take(&mut waiting))?;
+                waiting_bytes = 0;
+            }
 
-            let heavy = Page::new(filter_record_batch(page.batch(), &mask(|it| *it == Holding::Heavy))?);
-            heavy_hashes.extend(heavy.hashes());
-            let (keys, values) = sample.evaluate(&inner.aggregation, &heavy)?;
-            let scaled = RowBatch::new([keys, values].concat(), heavy.rows());
-            self.fold(&mut pages.heavy, as_read_whole(scaled))?;
+            if !heavy.is_empty() {
+                let heavy = Page::new(filter_record_batch(page.batch(), &marks_of(&heavy, page.rows()).into())?);
+                heavy_hashes.extend(heavy.hashes());
+                let (keys, values) = sample.evaluate(&inner.aggregation, &heavy)?;
+                self.fold(&mut pages.heavy, &[as_read_whole(RowBatch::new([keys, values].concat(), heavy.rows()))])?;
+            }
 
-            let mut is_partial = mask(|it| !matches!(it, Holding::Whole(_)));
             if sample.is_narrowing {
-                self.fold(&mut pages.whole, retired(&groups, &holdings, inner.aggregation.retirements(&page))?)?;
-                let unsampled = groups.filter(&mask(|it| *it == Holding::Nothing))?;
-                self.pipeline.run(unsampled, &mut |rows| self.outer.grouping.fold(&mut pages.whole, &rows))?;
-                is_partial = mask(|it| *it == Holding::Heavy);
+                self.fold_all_but(&mut pages.whole, &groups, &marks_of(heavy.iter().chain(&whole), page.rows()))?;
             }
             if self.outer.needs_partial_keys() {
-                let partial = groups.filter(&is_partial)?;
-                self.pipeline.run(partial, &mut |rows| self.outer.grouping.fold(&mut pages.partial, &rows))?;
+                let is_complete =
+                    if sample.is_narrowing { !&marks_of(&heavy, page.rows()) } else { marks_of(&whole, page.rows()) };
+                self.fold_all_but(&mut pages.partial, &groups, &is_complete)?;
             }
         }
+        self.fold(&mut pages.whole, &waiting)?;
         Ok(pages)
     }
 
-    /// Aggregates inner `groups`, which carry their sampling units, onto `pages`.
-    fn fold(&self, pages: &mut Vec<Page>, groups: RowBatch) -> Result<()> {
+    /// Aggregates batches of inner `groups`, which carry their sampling units, onto `pages`.
+    fn fold(&self, pages: &mut Vec<Page>, groups: &[RowBatch]) -> Result<()> {
+        let Some(groups) = RowBatch::concat(groups)? else { return Ok(()) };
         let mut grouper = UnitGrouper::new(&self.outer.grouping);
         self.pipeline.run(groups, &mut |rows| grouper.update(&rows))?;
         self.outer.grouping.fold_page(pages, grouper.finish()?)
+    }
+
+    /// Aggregates the inner `groups` that are not `left_out` onto `pages`, and observes none.
+    fn fold_all_but(&self, pages: &mut Vec<Page>, groups: &RowBatch, left_out: &BooleanBuffer) -> Result<()> {
+        self.pipeline.run(groups.filter(&(!left_out).into())?, &mut |rows| self.outer.grouping.fold(pages, &rows))
     }
 }

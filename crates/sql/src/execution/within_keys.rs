@@ -16,6 +16,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::LogicalPlan;
+use firstlight_compute::aggregate::READ_WHOLE;
 use firstlight_compute::aggregate::hash_keys;
 use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer};
 use firstlight_model::{BlockId, Chunk, Failure, Plan, Scan};
@@ -27,7 +28,7 @@ use super::outer_aggregate::{OuterAggregate, OuterState};
 use super::sampled_scan::sample_of;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
-use super::whole_keys::{Holding, holdings};
+use super::whole_keys::held_keys;
 use crate::analysis::block_statistics::outer_statistics;
 use crate::analysis::scaling::Scaling;
 use crate::analysis::within_keys::WithinKeys;
@@ -144,12 +145,12 @@ impl WithinKeysProgram {
         }
         let mut places = BTreeMap::<_, Vec<u32>>::new();
         let levels = self.scan.whole_levels(&coverage.cut);
-        for (holding, row) in holdings(&self.design, &rows.columns[self.parts.key_place], levels)?.into_iter().zip(0..)
-        {
-            match holding {
-                Holding::Whole(unit) => places.entry(Some(unit)).or_default().push(row),
-                _ if self.outer.needs_partial_keys() => places.entry(None).or_default().push(row),
-                _ => {}
+        let held = held_keys(&self.design, &rows.columns[self.parts.key_place], levels)?;
+        let mut whole = held.into_iter().filter(|&(_, unit)| unit != READ_WHOLE).peekable();
+        for row in 0..rows.count as u32 {
+            let unit = whole.next_if(|&(place, _)| place == row).map(|(_, unit)| unit);
+            if unit.is_some() || self.outer.needs_partial_keys() {
+                places.entry(unit).or_default().push(row);
             }
         }
         places.into_iter().map(|(unit, places)| Ok((unit, rows.take(&places.into())?))).collect()
