@@ -82,6 +82,7 @@ pub use self::language::{
 use self::language::{Environment, Query, Syntax};
 use self::operators::ScanPath;
 use self::planning::constants::Constants;
+pub use self::planning::derivation::Derivation;
 use self::planning::{forms, sizing};
 pub use self::receipt::plan_receipt;
 pub use self::statement::{CatalogStatement, InnerQuery};
@@ -135,6 +136,8 @@ pub struct Planned {
     pub answer_schema: Option<SchemaRef>,
     /// What a continuous query reads of each table that it joins to.
     pub joined: Vec<JoinedRows>,
+    /// What [`load`] can reuse on this node.
+    pub derivation: Option<Box<Derivation>>,
 }
 
 /// Like [`plan`], with all else that a submit needs to know of the query.
@@ -145,7 +148,7 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
             None => (query.schema_with_keys(), Vec::new()),
         };
-        Ok(Planned { plan, answer_schema: Some(schema), joined })
+        Ok(Planned { derivation: Derivation::keep(query, &plan, tables), plan, answer_schema: Some(schema), joined })
     });
     planned.map_err(|error| error.pointing_into(&request.sql))
 }
@@ -180,9 +183,15 @@ pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> P
 }
 
 /// Compiles a stored plan into its program. `tables` must hold the tables that the plan pins, at the pinned versions.
-pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
+pub fn load(
+    plan: &Plan,
+    tables: &Tables,
+    result_spill: &ResultSpill,
+    derivation: Option<Box<Derivation>>,
+) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
-    Query::of_job(sql, tables, plan)
+    (derivation.and_then(|derivation| derivation.reuse(plan, tables)))
+        .map_or_else(|| Query::of_job(sql, tables, plan), Ok)
         .and_then(|query| Constants::restore(query, plan))
         .and_then(|query| match plan.planner.is_within_keys {
             true => execution::within_keys::load(query, plan),

@@ -9,6 +9,7 @@ use firstlight_compute::{Coverage, Program};
 use firstlight_model::api::JobSummary;
 use firstlight_model::{JobId, Partition, Plan, abridge};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
+use firstlight_sql::Derivation;
 use firstlight_storage::output::Output;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -29,6 +30,8 @@ pub(crate) struct Job {
     pub(crate) ended: CancellationToken,
     /// The columns of the job's answer, once this node has planned the job or looked them up.
     pub(crate) answer_schema: OnceCell<SchemaRef>,
+    /// If this node planned the job, what loading it can reuse.
+    pub(crate) derivation: Mutex<Option<Box<Derivation>>>,
     /// How many bad records the tables that a continuous query joins to have. It is set before the program is.
     pub(crate) skipped_in_joined: OnceLock<u64>,
     /// The memory account and the program are made when they are first needed, by the loader.
@@ -143,6 +146,7 @@ impl Jobs {
             plan,
             ended: CancellationToken::new(),
             answer_schema: OnceCell::new(),
+            derivation: Mutex::default(),
             skipped_in_joined: OnceLock::new(),
             account: OnceLock::new(),
             program: OnceCell::new(),

@@ -136,7 +136,8 @@ impl ProgramLoader {
         };
         // Loading reads the tables that are joined whole, and so may wait for an object store.
         let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
-        let load = move || sql::load(&plan, &tables, &result_spill);
+        let derivation = job.derivation.lock().take();
+        let load = move || sql::load(&plan, &tables, &result_spill, derivation);
         self.pool.run_reading(Priority::Answer(job.id), self.account(job), may_wait, load).await
     }
 

@@ -121,7 +121,7 @@ impl Planner {
                 let stream = windows.as_ref().map(|windows| &*windows.stream);
                 let answer_schema = matches!(program.code, Code::Commands(_)).then(schema_of_commands);
                 let plan = self.hosting.plan(&self.catalog, program, files, request, stream).await?;
-                (Planned { plan, answer_schema, joined: Vec::new() }, windows)
+                (Planned { plan, answer_schema, joined: Vec::new(), derivation: None }, windows)
             }
             _ => {
                 return Err(Failure::Permanent(

@@ -146,7 +146,7 @@ impl Submitter {
             self.outputs.prepare(id, &planned.plan).await?;
             Ok(planned)
         };
-        let Planned { mut plan, answer_schema, .. } = match planning.await {
+        let Planned { mut plan, answer_schema, derivation, .. } = match planning.await {
             Ok(planned) => planned,
             // A repeat may be refused only because the first attempt succeeded: that job has since made the output,
             // or was planned before a file was lost. The client is owed that job, not the refusal.
@@ -185,6 +185,7 @@ impl Submitter {
         }
         self.metrics.jobs_submitted.inc();
         let job = self.jobs.share(id, plan);
+        *job.derivation.lock() = derivation;
         if let Some(schema) = answer_schema {
             let _known_already = job.answer_schema.set(schema);
         }

@@ -26,7 +26,7 @@ use super::{
 use crate::semantics::{CONFIG, floats};
 
 /// All that decides what a query means, besides its text and its tables. It must be the same on every node.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Environment {
     pub edition: SqlEdition,
     /// The value of `now()`.

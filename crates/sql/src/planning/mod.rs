@@ -11,6 +11,7 @@
 
 pub(crate) mod constants;
 pub(crate) mod depth;
+pub(crate) mod derivation;
 pub(crate) mod forecast;
 pub(crate) mod forms;
 mod joins;

@@ -2,9 +2,10 @@
 
 use arrow::ipc::writer::StreamWriter;
 use firstlight_compute::Page;
-use firstlight_model::{Options, Plan};
+use firstlight_model::{Options, Plan, Work};
 
-use super::Warehouse;
+use super::{Warehouse, request};
+use crate::{Planned, Tables, plan_in_full};
 
 const QUERIES: [&str; 7] = [
     "SELECT depot, sum(kg), stddev_samp(kg), avg(charge), median(kg), count(DISTINCT charge) FROM scans GROUP BY 1",
@@ -68,4 +69,21 @@ fn a_node_that_derives_another_plan_does_no_work() {
         .map(|sql| warehouse.plan(sql, Options::default()).unwrap());
     let failure = warehouse.load(&Plan { work: swapped.work, ..plan }).err().unwrap();
     assert!(failure.to_string().contains("planned this query differently"), "{failure}");
+}
+
+#[test]
+fn a_logical_plan_is_reused_only_for_what_it_was_derived_from() {
+    let warehouses = [(); 2].map(|()| Warehouse::new());
+    let [tables, other_tables] = warehouses.each_ref().map(|it| it.tables.clone());
+    let is_reused = |sql: &str, change: fn(&mut Plan), pinned: &Tables| {
+        let Planned { mut plan, derivation, .. } = plan_in_full(&request(sql, Options::default()), &tables).unwrap();
+        change(&mut plan);
+        derivation.and_then(|it| it.reuse(&plan, pinned)).is_some()
+    };
+    let sql = "SELECT count(*) FROM scans WHERE time < now()";
+    assert!(is_reused(sql, |_| {}, &tables));
+    assert!(!is_reused(sql, |_| {}, &other_tables));
+    assert!(!is_reused(sql, |plan| plan.submitted += std::time::Duration::from_secs(1), &tables));
+    assert!(!is_reused(sql, |plan| plan.work = Work::Sql("SELECT 1".to_owned()), &tables));
+    assert!(!is_reused(&format!("{sql} AND depot < '{}'", "z".repeat(70_000)), |_| {}, &tables));
 }
