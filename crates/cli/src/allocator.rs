@@ -33,6 +33,12 @@ const LEAST_BUDGET_FOR_THREAD_HEAPS: ByteSize = ByteSize::mib(256);
 /// The blocks that threads keep for reuse pin pages that a smaller budget may need back.
 const LEAST_BUDGET_FOR_RECENT_BLOCKS: ByteSize = ByteSize::gib(2);
 
+/// The large blocks that each thread keeps. A thread for each core would keep one part of the budget in this many. Threads
+/// that wait for disks keep some too, so a few cores count as more.
+const OWN_BLOCKS_MAX: ByteSize = ByteSize::mib(4);
+const OWN_BLOCKS_SHARE: u64 = 128;
+const OWN_BLOCKS_THREADS_MIN: u32 = 16;
+
 /// From three quarters of the budget up to seven eighths, one part in this many is kept as large spare blocks. A smaller
 /// budget cannot afford enough of them for a chunk.
 const SPARE_BLOCKS_SHARE: u64 = 32;
@@ -86,6 +92,8 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     if budget >= LEAST_BUDGET_FOR_RECENT_BLOCKS {
         recent_blocks::enable();
+        let share_bytes = budget.as_u64() / OWN_BLOCKS_SHARE / u64::from(machine::cores().max(OWN_BLOCKS_THREADS_MIN));
+        spare_blocks::OWN.set_limit(share_bytes.min(OWN_BLOCKS_MAX.as_u64()) as usize);
     }
     let watch = move || {
         let (mut was_near, mut starting_until) = (false, Some(Instant::now() + START_UP));
@@ -94,7 +102,7 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
             let spare_bytes = near_bytes.saturating_sub(resident_bytes);
             let is_near = spare_bytes == 0;
             let keeps_spares = is_near && budget >= LEAST_BUDGET_FOR_SPARE_BLOCKS && resident_bytes < full_bytes;
-            spare_blocks::set_limit(if keeps_spares { spare_blocks_bytes } else { 0 });
+            spare_blocks::SHARED.set_limit(if keeps_spares { spare_blocks_bytes } else { 0 });
             if is_near != std::mem::replace(&mut was_near, is_near) {
                 // Purge first: memory that is already queued for purging would never be returned once the delay is 0.
                 mimalloc::collect(is_near);

@@ -1,6 +1,6 @@
 //! An allocator that is mimalloc, except that a very small node takes its larger blocks from the C library. Small
 //! blocks stay with mimalloc, which takes no lock for them, and pass through [`recent_blocks`], as large ones do
-//! through [`spare_blocks`].
+//! through [`spare_blocks`](crate::spare_blocks).
 //!
 //! mimalloc keeps pages of up to 512 KiB for each thread and each size of block. A stream has two threads for each
 //! partition, and their half-empty pages came to 45 MiB. One shared heap wastes less than half of that.
@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use mimalloc::MiMalloc;
 
 use crate::recent_blocks::{self, SMALL_BYTES_MAX, rounded};
-use crate::spare_blocks;
+use crate::spare_blocks::{OWN, SHARED};
 
 /// The largest new block that mimalloc is asked for.
 static MIMALLOC_BYTES_MAX: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -55,7 +55,7 @@ fn is_from_system(block: *mut u8, layout: Layout) -> bool {
 
 #[inline]
 fn reused(layout: Layout) -> Option<*mut u8> {
-    recent_blocks::take(layout).or_else(|| spare_blocks::take(layout))
+    recent_blocks::take(layout).or_else(|| OWN.take(layout)).or_else(|| SHARED.take(layout))
 }
 
 #[inline]
@@ -113,7 +113,7 @@ unsafe impl GlobalAlloc for Hybrid {
         unsafe {
             if is_from_system(block, layout) {
                 System.dealloc(block, layout);
-            } else if !recent_blocks::keep(block, layout) && !spare_blocks::keep(block, layout) {
+            } else if !recent_blocks::keep(block, layout) && !OWN.keep(block, layout) && !SHARED.keep(block, layout) {
                 MiMalloc.dealloc(block, with_rounded_size(layout));
             }
         }

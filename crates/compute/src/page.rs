@@ -61,6 +61,11 @@ impl Page {
 
     /// The rows whose hashes are in `range`. Nothing is copied.
     pub fn within(&self, range: HashRange) -> Page {
+        let is_inside = |hash: &u32| (range.start..range.end).contains(&u64::from(*hash));
+        if range == HashRange::ALL || [self.hashes().first(), self.hashes().last()].into_iter().flatten().all(is_inside)
+        {
+            return self.clone();
+        }
         let start = self.hashes().partition_point(|&hash| u64::from(hash) < range.start);
         let end = self.hashes().partition_point(|&hash| u64::from(hash) < range.end);
         Page(self.0.slice(start, end.saturating_sub(start)))

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 
 use crate::hybrid_allocator::Hybrid;
-use crate::{recent_blocks, spare_blocks};
+use crate::recent_blocks;
+use crate::spare_blocks::{OWN, SHARED};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -113,11 +114,11 @@ fn spare_blocks_serve_only_what_they_suit_within_their_limit() {
         |count: usize, bytes: usize| drop(Vec::from_iter((0..count).map(|_| Block::marked(layout(bytes, 8), 1))));
     let take_all = |bytes: usize| {
         let layout = layout(bytes, 8);
-        let blocks = Vec::from_iter(iter::from_fn(|| Some(Block::adopt(spare_blocks::take(layout)?, layout, 2))));
+        let blocks = Vec::from_iter(iter::from_fn(|| Some(Block::adopt(SHARED.take(layout)?, layout, 2))));
         assert!(blocks.iter().all(Block::is_intact));
         blocks.len()
     };
-    spare_blocks::set_limit(16 * MIB);
+    SHARED.set_limit(16 * MIB);
     free(8, 3 * MIB);
     assert_eq!([2 * MIB, 4 * MIB, 3 * MIB - KIB].map(take_all), [0, 0, 5]);
 
@@ -128,14 +129,24 @@ fn spare_blocks_serve_only_what_they_suit_within_their_limit() {
     assert_eq!(take_all(5 * MIB), 0, "one block may take a quarter of the limit at most");
 
     free(3, 3 * MIB);
-    spare_blocks::set_limit(0);
-    spare_blocks::set_limit(16 * MIB);
+    SHARED.set_limit(0);
+    SHARED.set_limit(16 * MIB);
     assert_eq!(take_all(3 * MIB), 0, "lowering the limit frees the blocks");
+
+    OWN.set_limit(MIB);
+    free(20, 64 * KIB);
+    let take_own = || {
+        let layout = layout(64 * KIB, 8);
+        Vec::from_iter(iter::from_fn(|| Some(Block::adopt(OWN.take(layout)?, layout, 2)))).len()
+    };
+    assert_eq!(thread::spawn(take_own).join().unwrap(), 0, "a thread's own blocks serve no other");
+    assert_eq!((take_all(64 * KIB), take_own()), (0, 16));
 }
 
 #[test]
 fn blocks_keep_their_bytes_as_threads_come_and_go_and_the_limit_changes() {
     recent_blocks::enable();
+    OWN.set_limit(200 * KIB);
     // The threads free each other's blocks, and those of threads that have ended.
     let live = Vec::from_iter((0..512).map(|_| Mutex::new(Block::zeroed(layout(1, 1)))));
     let churn = |seed: u64| {
@@ -146,7 +157,7 @@ fn blocks_keep_their_bytes_as_threads_come_and_go_and_the_limit_changes() {
             let mut block = live.choose(&mut random).unwrap().lock();
             assert!(block.is_intact(), "{:?}", block.layout);
             match random.random_range(0..300) {
-                0 => spare_blocks::set_limit(*[0, MIB, 32 * MIB].choose(&mut random).unwrap()),
+                0 => SHARED.set_limit(*[0, MIB, 32 * MIB].choose(&mut random).unwrap()),
                 1..100 => block.resize(wanted.size()),
                 100..200 => *block = Block::zeroed(wanted),
                 _ => *block = Block::marked(wanted, random.random()),
@@ -157,5 +168,5 @@ fn blocks_keep_their_bytes_as_threads_come_and_go_and_the_limit_changes() {
         thread::scope(|scope| (0..4).for_each(|number| _ = scope.spawn(move || churn(4 * round + number))));
     }
     assert!(live.iter().all(|block| block.lock().is_intact()));
-    spare_blocks::set_limit(0);
+    SHARED.set_limit(0);
 }

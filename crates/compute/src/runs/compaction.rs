@@ -14,7 +14,8 @@ use crate::page::HashRange;
 /// By how much a merge must shrink its runs, and so the most that a run set holds in relation to its combined state.
 const MIN_REDUCTION_RATIO: u64 = 2;
 
-/// Runs that together fill less than a page wait until they are this many, to share a merge's fixed costs.
+/// Runs that together fill less than a page wait until they are this many, to share a merge's fixed costs. They are then
+/// merged even if no key repeats, since most of their size is overhead.
 const SMALL_RUNS_PER_MERGE: usize = 8;
 
 /// Looking a key up in one more run costs about a quarter of what merging its row does.
@@ -28,7 +29,7 @@ pub(super) fn choose(runs: &[Run], budget: DerivedLimits) -> Option<Range<usize>
     // Combining may remove rows but not their bytes, as when lists are joined, so the sizes must be balanced as well.
     if is_enough
         && is_balanced(smallest, MIN_REDUCTION_RATIO)
-        && reduction_ratio(smallest) >= MIN_REDUCTION_RATIO as f64
+        && (total_bytes(smallest) < budget.page_bytes || reduction_ratio(smallest) >= MIN_REDUCTION_RATIO as f64)
     {
         return Some(0..at_once);
     }

@@ -94,7 +94,7 @@ impl KeyFiles {
         let path = self.value_path(version);
         // The value must be durable before a head can name it. The guard protects it from garbage collection until
         // then.
-        let _in_progress = ValueFile::create(&path, version, value, ttl)
+        let in_progress = ValueFile::create(&path, version, value, ttl)
             .and_then(|file| sync_folder(&self.root.join("values")).map(|()| file))
             .inspect_err(|_| discard(&path))?;
         let written = match expected {
@@ -105,7 +105,7 @@ impl KeyFiles {
             discard(&path);
             return Ok(Put::Conflict);
         }
-        self.stamp(version)?;
+        if ttl.is_some() { self.stamp(version) } else { in_progress.stamp_without_ttl() }?;
         Ok(Put::Written(version))
     }
 

@@ -1,10 +1,11 @@
 //! The file that holds one version of a key: a timestamp, a checksum, a ttl and the value. Only the timestamp changes.
 //!
-//! The timestamp is zero until the version is known to be durable. From then on it is the time of the last renewal, by
+//! The timestamp is zero until the version is known to be durable. From then on a lease's is the time of its last renewal, by
 //! [`uptime_ms`]. A wrong one can cost only a lease or a needless sync, so it is neither checksummed nor synced.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -34,6 +35,13 @@ pub(super) struct ValueFile {
 
 /// A writer's shared lock on its value file.
 pub(super) struct WriterLock(File);
+
+impl WriterLock {
+    /// Like [`ValueFile::stamp`], for a value with no ttl, in one system call in place of eight. Any time will do for it.
+    pub(super) fn stamp_without_ttl(&self) -> io::Result<()> {
+        self.0.write_all_at(&1_u64.to_le_bytes(), 0)
+    }
+}
 
 impl Drop for WriterLock {
     fn drop(&mut self) {
