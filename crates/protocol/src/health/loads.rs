@@ -4,6 +4,9 @@
 //! tells how busy it has been in its [`Vitals`](super::Vitals), and asks any member from which it has not heard that lately.
 //! That also keeps a connection open to each member, so an opening does not wait for hundreds of handshakes.
 //!
+//! A reducer of a large job is saturated by what hundreds of nodes send it, and no reading is fresh enough to foretell that.
+//! So a fifth of the members are *reserved*: such reducers go there last, and those of openings first.
+//!
 //! Invariant: at most a quarter of the members are busy, and none is when all have equally much to do.
 
 use std::collections::BTreeMap;
@@ -20,21 +23,32 @@ const SURVEY_PERIOD: Duration = Duration::from_secs(20);
 /// The time constant of a node's own reading. It is longer than the period, or readings of different ages could not be compared.
 const RECENT: Duration = Duration::from_secs(30);
 
+/// A node is saturated if its threads have had work for this share of about so long.
+const SATURATED_SHARE: f64 = 0.85;
+const SATURATED_FOR: Duration = Duration::from_millis(300);
+
 /// A busy node's reading is this many points above the median.
 const MARGIN_PERCENT: u8 = 10;
+
+/// One member in this many is reserved, in a cluster of at least so many.
+const RESERVED_ONE_IN: u32 = 5;
+const RESERVING_MEMBERS_MIN: usize = 64;
 
 /// How much work a member has lately had, beside the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Load {
+    Reserved,
     Light,
     AboveMedian,
-    Busy,
+    /// For this percentage of the time.
+    Busy(u8),
 }
 
 #[derive(Default)]
 pub(super) struct LoadSurvey {
     last_tick: Time,
     own_share: f64,
+    latest_share: f64,
     /// When each member was last heard or asked, and the percentage that it last gave.
     readings: BTreeMap<NodeId, (Time, Option<u8>)>,
 }
@@ -42,6 +56,10 @@ pub(super) struct LoadSurvey {
 impl LoadSurvey {
     pub(super) fn own_percent(&self) -> u8 {
         (100.0 * self.own_share) as u8
+    }
+
+    pub(super) fn is_saturated(&self) -> bool {
+        self.latest_share >= SATURATED_SHARE
     }
 
     pub(super) fn on_heard(&mut self, from: NodeId, busy_percent: u8) {
@@ -52,6 +70,7 @@ impl LoadSurvey {
     pub(super) fn on_tick(&mut self, now: Time, members: &[NodeId], me: NodeId, busy_share: f64) -> Vec<NodeId> {
         let elapsed = now - std::mem::replace(&mut self.last_tick, now);
         self.own_share += (busy_share - self.own_share) * elapsed.div_duration_f64(RECENT).min(1.0);
+        self.latest_share += (busy_share - self.latest_share) * elapsed.div_duration_f64(SATURATED_FOR).min(1.0);
         let members = if is_large_cluster(members.len()) { members } else { &[] };
         self.readings.retain(|node, _| members.binary_search(node).is_ok());
 
@@ -65,14 +84,20 @@ impl LoadSurvey {
         due
     }
 
-    pub(super) fn above_median(&self) -> BTreeMap<NodeId, Load> {
+    /// The median percentage, and the members that are not [`Load::Light`].
+    pub(super) fn findings(&self) -> (u8, BTreeMap<NodeId, Load>) {
         let known = || self.readings.iter().filter_map(|(&node, &(_, percent))| Some((node, percent?)));
         let mut percents = Vec::from_iter(known().map(|(_, percent)| percent));
         percents.sort_unstable();
-        let Some(&median) = percents.get(percents.len() / 2) else { return BTreeMap::new() };
+        let Some(&median) = percents.get(percents.len() / 2) else { return Default::default() };
         let usual_max = percents[percents.len() * 3 / 4].max(median.saturating_add(MARGIN_PERCENT));
-        let load = |percent| if percent > usual_max { Load::Busy } else { Load::AboveMedian };
-        known().filter(|&(_, percent)| percent > median).map(|(node, percent)| (node, load(percent))).collect()
+        let reserves = self.readings.len() >= RESERVING_MEMBERS_MIN;
+        let with_load = |(node, percent): (NodeId, u8)| match percent {
+            _ if percent > usual_max => Some((node, Load::Busy(percent))),
+            _ if reserves && node.seat.is_multiple_of(RESERVED_ONE_IN) => Some((node, Load::Reserved)),
+            _ => (percent > median).then_some((node, Load::AboveMedian)),
+        };
+        (median, known().filter_map(with_load).collect())
     }
 }
 
@@ -90,7 +115,7 @@ mod tests {
                 asked += 1;
             }
         }
-        let busy = survey.above_median().into_iter().filter(|&(_, load)| load == Load::Busy);
+        let busy = survey.findings().1.into_iter().filter(|(_, load)| matches!(load, Load::Busy(_)));
         (asked, busy.map(|(node, _)| node.seat).collect())
     }
 
@@ -99,6 +124,26 @@ mod tests {
         assert_eq!(survey(400, |seat| if seat == 77 { 90 } else { 40 + seat as u8 % 8 }), (3 * 399, vec![77]));
         assert_eq!(survey(400, |_| 100).1, [0; 0]);
         assert_eq!(survey(100, |seat| seat as u8).1, Vec::from_iter(76..100));
+    }
+
+    #[test]
+    fn a_fifth_of_many_members_are_reserved_unless_they_are_busy() {
+        let reserved_of = |count: u32| {
+            let reading = |seat| (NodeId { seat, incarnation: 1 }, (Time::ZERO, Some(if seat == 5 { 90 } else { 40 })));
+            let survey = LoadSurvey { readings: (0..count).map(reading).collect(), ..LoadSurvey::default() };
+            survey.findings().1.into_values().filter(|&load| load == Load::Reserved).count()
+        };
+        assert_eq!([40, 400].map(reserved_of), [0, 79]);
+    }
+
+    #[test]
+    fn a_node_is_saturated_after_half_a_second_of_work_and_no_longer_after_an_idle_tick() {
+        let (mut survey, me) = (LoadSurvey::default(), NodeId { seat: 0, incarnation: 1 });
+        let is_saturated_at = |&tick: &u32| {
+            survey.on_tick(TICK * tick, &[me], me, f64::from(tick < 8));
+            survey.is_saturated()
+        };
+        assert_eq!(Vec::from_iter((1..10).filter(is_saturated_at)), [5, 6, 7]);
     }
 
     #[test]
