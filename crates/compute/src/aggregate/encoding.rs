@@ -18,7 +18,6 @@ use firstlight_storage::tables::expand;
 
 use super::comparable;
 use super::error::failure;
-use super::numbers::all_fit_in_words;
 use crate::error::Result;
 
 /// The most digits that always fit in 64 bits.
@@ -122,7 +121,7 @@ impl Encoding {
             Scheme::ShortDecimal => {
                 let narrow = |value| i64::try_from(value).map_err(|_| self.too_many_digits());
                 let decimals = typed()?.as_primitive::<Decimal128Type>().clone();
-                Arc::new(match all_fit_in_words(decimals.values()) {
+                Arc::new(match simd::all_fit_in_words(decimals.values()) {
                     true => decimals.unary::<_, Int64Type>(|value| value as i64),
                     false => decimals.try_unary(narrow)?,
                 })

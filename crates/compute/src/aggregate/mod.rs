@@ -23,6 +23,7 @@ mod coded_groups;
 mod collections;
 mod column;
 mod combining;
+mod contenders;
 mod dictionary;
 mod distribution;
 mod encoding;

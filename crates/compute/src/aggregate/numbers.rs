@@ -8,7 +8,6 @@ use arrow::array::{ArrayRef, ArrowPrimitiveType, PrimitiveArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, DecimalType, Int64Type, UInt64Type, i256};
 use firstlight_model::Failure;
-use firstlight_storage::simd;
 
 use super::encoding::cast;
 use crate::error::Result;
@@ -31,20 +30,6 @@ pub(super) fn to_double(integer: i128) -> f64 {
         integer as f64
     }
     i64::try_from(integer).map_or_else(|_| from_wide(integer), |narrow| narrow as f64)
-}
-
-/// Whether each of the `integers` fits in 64 bits.
-pub(super) fn all_fit_in_words(integers: &[i128]) -> bool {
-    simd::vectorised(
-        #[inline(always)]
-        move || {
-            let mut excess = 0;
-            for &integer in integers {
-                excess |= (integer >> 64) as i64 ^ (integer as i64 >> 63);
-            }
-            excess == 0
-        },
-    )
 }
 
 /// Divides by a positive number, rounding halves away from zero.

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a chunk's page depends only on the plan and the block, so a retried map task produces the same bytes.
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use firstlight_compute::aggregate::Observe;
 use firstlight_compute::{Fetch, MapOutput, Page};
 use firstlight_estimator::CensusDesign;
@@ -114,9 +114,7 @@ impl Mapper {
     fn aggregate_with_retired(&self, block: BlockId) -> Result<(Page, u64)> {
         let mut grouper = self.grouping.aggregation.grouper();
         let skipped_records = self.pass(|sink| self.reader.read_marking_retired(block, sink), &mut |rows| {
-            self.grouping.update(&mut grouper, &rows)?;
-            grouper.mark_retired(rows.carried[0].as_boolean().values());
-            Ok(())
+            self.grouping.update_with_retired(&mut grouper, &rows)
         })?;
         Ok((grouper.finish(None)?, skipped_records))
     }

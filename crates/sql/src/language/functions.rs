@@ -12,6 +12,7 @@ use datafusion::functions_nested::expr_fn::{array_compact, array_length};
 use datafusion::logical_expr::{
     Between, BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, TryCast, cast, lit, try_cast, when,
 };
+use firstlight_storage::simd;
 
 use super::kernel::kernel;
 use super::{frames, lists, nested, texts, times};
@@ -209,8 +210,8 @@ fn regex_templates(replacements: &[ArrayRef]) -> Result<ArrayRef> {
 /// Our own `round` or `trunc` of a double to some digits. DataFusion's return infinity or NaN when scaling by the digits
 /// overflows, as in `round(1e300, 9)`, and multiply by negative powers of ten, which no float holds exactly.
 fn to_digits(name: &str, to_whole: fn(f64) -> f64) -> ScalarUDF {
-    let cut_one = move |value: f64, digits: i64| {
-        let scale = 10_f64.powf(digits.unsigned_abs() as f64);
+    let scale_of = |digits: i64| 10_f64.powf(digits.unsigned_abs() as f64);
+    let cut_one = move |value: f64, digits: i64, scale: f64| {
         let cut = if digits < 0 { to_whole(value / scale) * scale } else { to_whole(value * scale) / scale };
         match cut.is_finite() {
             true => cut,
@@ -220,7 +221,13 @@ fn to_digits(name: &str, to_whole: fn(f64) -> f64) -> ScalarUDF {
     };
     kernel(format!("{name}_float"), DataType::Float64, move |arguments| {
         let (values, digits) = (arguments[0].as_primitive::<Float64Type>(), arguments[1].as_primitive::<Int64Type>());
-        let cut: Float64Array = binary(values, digits, cut_one)?;
+        let cut: Float64Array = match simd::bounds(digits.values()).filter(|(least, most)| least == most) {
+            Some((constant, _)) => {
+                let scale = scale_of(constant);
+                binary(values, digits, |value, _| cut_one(value, constant, scale))?
+            }
+            None => binary(values, digits, |value, digits| cut_one(value, digits, scale_of(digits)))?,
+        };
         Ok(Arc::new(cut))
     })
 }

@@ -15,7 +15,6 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, lit};
 use firstlight_storage::tables::{count_marks, dictionary_of};
 
 use super::batch::may_be_dictionary;
-use super::time_grain::TimeGrain;
 use super::{Expression, RowBatch, combinations, is_comparison};
 
 /// Beyond this, testing every row for every condition costs more than it saves.
@@ -34,7 +33,6 @@ pub(super) enum AggregateInput {
         expression: Expression,
         /// The columns that it reads.
         inputs: Vec<usize>,
-        grain: Option<TimeGrain>,
     },
 }
 
@@ -57,7 +55,7 @@ impl AggregateInput {
                     (Expression::compile(expr, schema)?, vec![false; schema.fields().len()]);
                 expression.mark_inputs(&mut is_read);
                 let inputs = (0..is_read.len()).filter(|&column| is_read[column]).collect();
-                Ok(AggregateInput::Other { expression, inputs, grain: TimeGrain::of(expr, schema) })
+                Ok(AggregateInput::Other { expression, inputs })
             }
         }
     }
@@ -76,9 +74,8 @@ impl AggregateInput {
                 return Ok(nullif(&column.evaluate(rows)?, &(!&condition.passes(rows)?).into())?);
             }
             AggregateInput::Choice { conditions, results } => (conditions, results),
-            AggregateInput::Other { expression, inputs, grain } => {
-                let rounded = grain.as_ref().and_then(|grain| grain.round(rows));
-                let rows = rounded.as_ref().unwrap_or(rows);
+            AggregateInput::Other { expression, inputs } => {
+                let rows = &expression.coarsened(rows);
                 return combinations::evaluate(expression, inputs, rows).map_or_else(|| expression.evaluate(rows), Ok);
             }
         };

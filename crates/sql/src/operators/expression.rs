@@ -3,6 +3,7 @@
 //! Invariant: dictionary encoding changes an expression's speed, never its value. DataFusion plans for plain columns,
 //! so every use of a column that may be a dictionary is wrapped in an [`OfOneColumn`].
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
@@ -22,6 +23,7 @@ use super::batch::RowBatch;
 use super::metered::meter;
 use super::of_one_column::{OfOneColumn, column_of, expand_dictionary};
 use super::sizes::{reserve, spend};
+use super::time_grain::TimeGrain;
 use super::vectorised::vectorise;
 use crate::semantics::{CONFIG, unguarded};
 
@@ -29,7 +31,10 @@ type Physical = Arc<dyn PhysicalExpr>;
 
 /// A compiled scalar expression.
 #[derive(Clone, Debug)]
-pub(crate) struct Expression(Physical);
+pub(crate) struct Expression {
+    root: Physical,
+    grains: Arc<[TimeGrain]>,
+}
 
 impl Expression {
     pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Expression> {
@@ -40,7 +45,8 @@ impl Expression {
             Ok(Transformed::yes(vectorise(checked.map_or(node, |binary| Arc::new(binary)), schema.as_arrow())))
         })?;
         let metered = checked.data.transform_up(|node| meter(node).map(Transformed::yes))?;
-        Ok(Expression(metered.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data))
+        let root = metered.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data;
+Ok(Expression { root, grains: TimeGrain::all_in(expr, schema) })
     }
 
     /// Compiles the expression just as DataFusion would, without our adaptations.
@@ -52,23 +58,28 @@ impl Expression {
 
     /// Sets `live` for each column that the expression reads.
     pub(crate) fn mark_inputs(&self, live: &mut [bool]) {
-        collect_columns(&self.0).iter().for_each(|column| live[column.index()] = true);
+        collect_columns(&self.root).iter().for_each(|column| live[column.index()] = true);
     }
 
     /// Evaluates the expression for each row. The result may be a dictionary, whose entries need not be distinct.
     pub(crate) fn evaluate(&self, rows: &RowBatch) -> Result<ArrayRef> {
-        spend(|| rows.count * nodes_in(&self.0))?;
+        spend(|| rows.count * nodes_in(&self.root))?;
         // Reserving nothing still checks for cancellation.
         reserve(0)?;
-        match self.0.downcast_ref::<OfOneColumn>() {
+        match self.root.downcast_ref::<OfOneColumn>() {
             Some(root) => root.encoded(&rows.batch()?),
-            None => column_of(self.0.evaluate(&rows.batch()?)?, rows.count),
+            None => column_of(self.root.evaluate(&rows.batch()?)?, rows.count),
         }
+    }
+
+    /// Rows for which the expression has the same values. Times that it tells apart only coarsely are dictionaries.
+    pub(super) fn coarsened<'a>(&self, rows: &'a RowBatch) -> Cow<'a, RowBatch> {
+        self.grains.iter().fold(Cow::Borrowed(rows), |rows, grain| grain.round(rows))
     }
 
     /// Evaluates a predicate for each row.
     pub(crate) fn test(&self, rows: &RowBatch) -> Result<BooleanArray> {
-        let value = self.evaluate(rows)?;
+        let value = self.evaluate(&self.coarsened(rows))?;
         let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), expand_dictionary)?;
         match value.data_type() {
             DataType::Null => Ok(BooleanArray::new_null(rows.count)),

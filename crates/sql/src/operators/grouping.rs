@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, UInt32Array, new_null_array};
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::array::{ArrayRef, AsArray, UInt16Array, UInt32Array, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, Int64Type, UInt16Type};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet};
 use firstlight_compute::Page;
 use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function, Grouper};
+use firstlight_storage::tables::dictionary_of;
 
 use super::choice::AggregateInput;
 use super::limits::{MAX_ROWS, too_many_rows};
+use super::ranked_argument::RankedArgument;
 use super::sizes::{decoded_bytes, reserve};
 use super::{Expression, RowBatch};
 use crate::error::{Error, Result};
@@ -22,6 +25,8 @@ pub(crate) struct Grouping {
     pub aggregation: Aggregation,
     keys: Vec<AggregateInput>,
     arguments: Vec<AggregateInput>,
+    /// For each argument, a shorter way to it, if there is one.
+    ranked: Vec<Option<RankedArgument>>,
     filters: Vec<Expression>,
     mode: Mode,
 }
@@ -82,6 +87,7 @@ impl Grouping {
             aggregation: if observed { aggregation } else { aggregation.without_observations() },
             keys: compile_all(&keys, input)?,
             arguments: compile_all(&arguments, input)?,
+            ranked: arguments.iter().enumerate().map(|it| RankedArgument::of(it, &calls, input)).collect(),
             filters: filters.iter().map(|filter| Expression::compile(filter, input)).collect::<Result<_, _>>()?,
             mode,
         })
@@ -100,6 +106,7 @@ impl Grouping {
             aggregation: Aggregation::new(&types, &[count])?.without_observations().with_verbatim_keys(),
             keys: compile_all(&schema.columns().into_iter().map(Expr::Column).collect::<Vec<_>>(), schema)?,
             arguments: Vec::new(),
+            ranked: Vec::new(),
             filters: Vec::new(),
             mode: Mode::RowsAsKeys,
         })
@@ -129,19 +136,39 @@ impl Grouping {
     }
 
     pub(crate) fn update(&self, grouper: &mut Grouper<'_>, rows: &RowBatch) -> Result<()> {
-        let evaluate =
-            |inputs: &[AggregateInput]| inputs.iter().map(|input| input.evaluate(rows)).collect::<Result<Vec<_>, _>>();
-        let (keys, arguments) = (evaluate(&self.keys)?, evaluate(&self.arguments)?);
+        self.add(grouper, rows, None)
+    }
+
+    /// Like [`Grouping::update`], for rows that carry a mark of which are [retired](Grouper::mark_retired).
+    pub(crate) fn update_with_retired(&self, grouper: &mut Grouper<'_>, rows: &RowBatch) -> Result<()> {
+        let retired = rows.carried[0].as_boolean().values();
+        self.add(grouper, rows, Some(retired)).map(|()| grouper.mark_retired(retired))
+    }
+
+    fn add(&self, grouper: &mut Grouper<'_>, rows: &RowBatch, retired: Option<&BooleanBuffer>) -> Result<()> {
+        let keys = self.keys.iter().map(|key| key.evaluate(rows)).collect::<Result<Vec<_>, _>>()?;
         let filters = self.filters.iter().map(|filter| filter.test(rows)).collect::<Result<Vec<_>, _>>()?;
+        // A row that loses among those with all the same keys loses in every grouping set.
+        let evaluate = |(argument, ranked): (&AggregateInput, &Option<RankedArgument>)| -> Result<ArrayRef> {
+            let few = ranked.as_ref().map(|it| it.evaluate(&self.aggregation, rows, (&keys, &filters), retired));
+            few.transpose()?.flatten().map_or_else(|| Ok(argument.evaluate(rows)?), Ok)
+        };
+        let arguments = self.arguments.iter().zip(&self.ranked).map(evaluate).collect::<Result<Vec<_>>>()?;
         // At worst each row is a new group, and every value is kept.
         let max_bytes = keys.iter().chain(&arguments).map(|column| decoded_bytes(column)).sum();
         let Mode::Sets { key_types, sets, .. } = &self.mode else {
             reserve(max_bytes)?;
             return Ok(grouper.update(rows.count, &keys, &arguments, &filters)?);
         };
-        for set in sets {
+        // Keys are grouped by their codes only if all the sets share their dictionaries.
+        let ids = ScalarValue::iter_to_array(sets.iter().map(|set| set.id.clone()))?;
+        for (number, set) in sets.iter().enumerate() {
             reserve(max_bytes)?;
-            grouper.update(rows.count, &set.keys(&keys, key_types, rows.count)?, &arguments, &filters)?;
+            let mut keys = set.keys(&keys, key_types, rows.count)?;
+            if let (Some(id), Ok(code)) = (keys.last_mut(), u16::try_from(number)) {
+                *id = Arc::new(dictionary_of(vec![code; rows.count].into(), ids.clone())?);
+            }
+            grouper.update(rows.count, &keys, &arguments, &filters)?;
         }
         Ok(())
     }
@@ -220,10 +247,12 @@ impl KeySet {
     /// The keys of `count` rows in this set: NULL for each excluded key, and then the grouping id.
     fn keys(&self, keys: &[ArrayRef], types: &[DataType], count: usize) -> Result<Vec<ArrayRef>> {
         let keys = keys.iter().zip(types).zip(&self.included);
-        let keys = keys.map(
-            |((key, data_type), &included)| if included { Arc::clone(key) } else { new_null_array(data_type, count) },
-        );
-        Ok(keys.chain([self.id.to_array_of_size(count)?]).collect())
+        let keys = keys.map(|((key, data_type), &included)| match key.as_dictionary_opt::<UInt16Type>() {
+            _ if included => Ok(Arc::clone(key)),
+            Some(key) => Ok(Arc::new(dictionary_of(UInt16Array::new_null(count), key.values().clone())?) as ArrayRef),
+            None => Ok(new_null_array(data_type, count)),
+        });
+        keys.chain([Ok(self.id.to_array_of_size(count)?)]).collect()
     }
 }
 

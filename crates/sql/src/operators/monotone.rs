@@ -9,19 +9,18 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt64Array};
 use arrow::compute::kernels::cmp::gt;
 use arrow::compute::{cast, nullif};
-use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Field, Int64Type};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator as Op};
 use firstlight_storage::tables::ColumnStatistics;
 
+use super::ticks::{DAY_S, HOUR_S, ticks_of};
 use super::batch::decode;
 use super::{Expression, RowBatch};
 use crate::error::Result;
 
-pub(super) const HOUR_S: i64 = 3_600;
-pub(super) const DAY_S: i64 = 24 * HOUR_S;
 
 /// From about 1700 to 2200. Nothing overflows there, even in nanoseconds, and every year has four digits.
 const TAME_S: std::ops::Range<i64> = -270 * 365 * DAY_S..230 * 365 * DAY_S;
@@ -128,22 +127,6 @@ impl Step {
 
 fn without([low, high]: [ArrayRef; 2], unknown: &BooleanArray) -> Result<[ArrayRef; 2]> {
     Ok([nullif(&low, unknown)?, nullif(&high, unknown)?])
-}
-
-/// For a date or a timestamp that has no other zone than UTC, so many of its ticks are so many seconds.
-pub(super) fn ticks_of(data_type: &DataType) -> Option<(i64, i64)> {
-    match data_type {
-        DataType::Date32 => Some((1, DAY_S)),
-        DataType::Timestamp(unit, zone) if zone.as_deref().is_none_or(|it| ["UTC", "+00:00"].contains(&it)) => {
-            Some(match unit {
-                TimeUnit::Second => (1, 1),
-                TimeUnit::Millisecond => (1_000, 1),
-                TimeUnit::Microsecond => (1_000_000, 1),
-                TimeUnit::Nanosecond => (1_000_000_000, 1),
-            })
-        }
-        _ => None,
-    }
 }
 
 /// Times as seconds since 1970. `None` for any other type.

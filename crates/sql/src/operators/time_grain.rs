@@ -1,21 +1,22 @@
 //! Evaluates a function such as `date_trunc('day', t)` once for each day that a batch spans, and not for each row.
 //!
-//! Invariant: the expression reads its column only through functions that are known by name to give the same for all the
+//! Invariant: the expression reads a column only through functions that are known by name to give the same for all the
 //! times in one *grain*: a minute, an hour or a day of UTC. So the column may be rounded down to that, and is a dictionary.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt16Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use firstlight_storage::simd;
 use firstlight_storage::tables::dictionary_of;
 
-use super::RowBatch;
-use super::monotone::{DAY_S, HOUR_S, ticks_of};
+use super::batch::RowBatch;
+use super::ticks::{DAY_S, HOUR_S, ticks_of};
 
 const MINUTE_S: i64 = 60;
 
@@ -25,7 +26,11 @@ const EARLIEST_S: i64 = 3652 * DAY_S;
 /// Within so many ticks, a division in floating point cannot err by half a tick.
 const SPAN_MAX: i64 = 1 << 49;
 
+/// Each column takes a walk over the expression.
+const COLUMNS_MAX: usize = 8;
+
 /// A column of times, and how finely an expression tells them apart.
+#[derive(Debug)]
 pub(super) struct TimeGrain {
     column: usize,
     ticks: i64,
@@ -33,10 +38,17 @@ pub(super) struct TimeGrain {
 }
 
 impl TimeGrain {
-    pub(super) fn of(expr: &Expr, schema: &DFSchema) -> Option<TimeGrain> {
-        let [column] = Vec::from_iter(expr.column_refs())[..] else { return None };
-        let column = schema.maybe_index_of_column(column)?;
+    /// The grain of each column that has one in `expr`.
+    pub(super) fn all_in(expr: &Expr, schema: &DFSchema) -> Arc<[TimeGrain]> {
+        let columns = Some(expr.column_refs()).filter(|columns| columns.len() <= COLUMNS_MAX);
+        columns.into_iter().flatten().filter_map(|name| TimeGrain::of(name, expr, schema)).collect()
+    }
+
+    fn of(name: &Column, expr: &Expr, schema: &DFSchema) -> Option<TimeGrain> {
+        let column = schema.maybe_index_of_column(name)?;
         let (per_second, _) = ticks_of(schema.field(column).data_type()).filter(|&(_, seconds)| seconds == 1)?;
+        // Two spellings may name one column.
+        let is_own = |other: &Column| schema.maybe_index_of_column(other).is_none_or(|other| other == column);
         let mut grain_s = DAY_S;
         let visit = expr.apply(|node| {
             Ok(match grain_of(node, schema) {
@@ -44,7 +56,7 @@ impl TimeGrain {
                     grain_s = grain_s.min(seconds);
                     TreeNodeRecursion::Jump
                 }
-                None if matches!(node, Expr::Column(_)) || node.is_volatile_node() => TreeNodeRecursion::Stop,
+                None if node.try_as_col().is_some_and(is_own) || node.is_volatile_node() => TreeNodeRecursion::Stop,
                 None => TreeNodeRecursion::Continue,
             })
         });
@@ -53,10 +65,11 @@ impl TimeGrain {
     }
 
     /// The same rows with the column rounded down, unless its grains are too many to be worth a dictionary.
-    pub(super) fn round(&self, rows: &RowBatch) -> Option<RowBatch> {
-        let mut rounded = rows.clone();
-        rounded.columns[self.column] = self.encode(&rows.columns[self.column])?;
-        Some(rounded)
+    pub(super) fn round<'a>(&self, mut rows: Cow<'a, RowBatch>) -> Cow<'a, RowBatch> {
+        if let Some(rounded) = self.encode(&rows.columns[self.column]) {
+            rows.to_mut().columns[self.column] = rounded;
+        }
+        rows
     }
 
     fn encode(&self, times: &ArrayRef) -> Option<ArrayRef> {

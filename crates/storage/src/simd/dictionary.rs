@@ -32,7 +32,8 @@ impl<'a, T: ArrowNativeTypeOp + From<u16>> Dictionary<'a, T> {
     pub fn new(entries: &'a [T]) -> Self {
         let mut steps = entries.windows(2).map(|pair| pair[1].sub_wrapping(pair[0]));
         let step = steps.next().unwrap_or(T::ZERO);
-        Dictionary { entries, step: (!entries.is_empty() && steps.all(|other| other == step)).then_some(step) }
+        let can_compute = !entries.is_empty() && size_of::<T>() <= size_of::<u64>();
+        Dictionary { entries, step: (can_compute && steps.all(|other| other == step)).then_some(step) }
     }
 
     /// Gives what [`gathered`] does.

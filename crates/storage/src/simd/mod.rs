@@ -97,6 +97,20 @@ pub fn bounds<T: Copy + Ord>(values: &[T]) -> Option<(T, T)> {
     )
 }
 
+/// Whether each of the `integers` fits in 64 bits.
+pub fn all_fit_in_words(integers: &[i128]) -> bool {
+    vectorised(
+        #[inline(always)]
+        move || {
+            let mut excess = 0;
+            for &integer in integers {
+                excess |= (integer >> 64) as i64 ^ (integer as i64 >> 63);
+            }
+            excess == 0
+        },
+    )
+}
+
 /// Has the processor start to load `values` from memory, so that they are in its cache when they are read.
 #[inline]
 pub fn prefetch<T>(values: &[T]) {

@@ -16,6 +16,9 @@ const MAX_PAIR_BITS: u32 = 2 * radix::TWO_PASS_BITS;
 /// A bitmap with this many bits for each row is still quicker to clear and scan than the rows are to sort.
 const BITMAP_BITS_PER_ROW: u64 = 128;
 
+/// So is an array with this many counters for each row.
+const COUNTERS_PER_ROW: u64 = 3;
+
 /// A cache of so many bits' worth of pairs stays in the processor's nearest one.
 const CACHE_BITS: u32 = 13;
 
@@ -45,6 +48,8 @@ pub(super) fn distinct(
     let (pairs, span) = (routes.iter().zip(words).map(pack), (last_route + 1) << word_bits);
     let (mut pairs, mut counts) = if !counted && span <= BITMAP_BITS_PER_ROW * words.len() as u64 {
         (by_bitmap(pairs, span), None)
+    } else if span <= COUNTERS_PER_ROW * words.len() as u64 {
+        by_counting(pairs, span)
     } else if bits <= u32::BITS {
         by_sorting(pairs.map(|pair| pair as u32).collect(), bits, counted)
     } else {
@@ -83,6 +88,16 @@ fn by_bitmap(pairs: impl ExactSizeIterator<Item = u64>, span: u64) -> Vec<u64> {
         pair
     };
     (0..words.iter().map(|bits| bits.count_ones()).sum::<u32>()).map(next).collect()
+}
+
+fn by_counting(pairs: impl Iterator<Item = u64>, span: u64) -> (Vec<u64>, Option<Vec<i64>>) {
+    let mut counts = vec![0_u32; span as usize];
+    pairs.for_each(|pair| counts[pair as usize] += 1);
+    let occurs = simd::marked(&counts, |count| count > 0);
+    let mut pairs = Vec::with_capacity(occurs.count_set_bits());
+    pairs.extend(occurs.set_indices().map(|pair| pair as u64));
+    let counts = pairs.iter().map(|&pair| counts[pair as usize].into()).collect();
+    (pairs, Some(counts))
 }
 
 fn by_sorting<T>(mut pairs: Vec<T>, bits: u32, counted: bool) -> (Vec<u64>, Option<Vec<i64>>)

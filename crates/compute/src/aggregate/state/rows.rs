@@ -12,7 +12,7 @@ use crate::aggregate::column::nulls_of;
 use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
 use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::error::failure;
-use crate::aggregate::numbers::{all_fit_in_words, to_double};
+use crate::aggregate::numbers::to_double;
 use crate::aggregate::radix::counts_to_starts;
 use crate::aggregate::routes::{Routes, RowGroups};
 use crate::aggregate::scatter::count_by_group;
@@ -201,7 +201,7 @@ fn doubles(array: &ArrayRef) -> Result<ScalarBuffer<f64>> {
         return Ok(cast(&array, &DataType::Float64)?.as_primitive::<Float64Type>().values().clone());
     };
     let unit = libm::pow(10.0, decimals.scale().into());
-    if all_fit_in_words(decimals.values()) {
+    if simd::all_fit_in_words(decimals.values()) {
         return Ok(simd::mapped(decimals.values(), move |digits| digits as i64 as f64 / unit).into());
     }
     Ok(decimals.values().iter().map(|&digits| to_double(digits) / unit).collect())

@@ -124,7 +124,7 @@ impl Sum {
             Addend::Wide(data_type @ DataType::Decimal128(..)) => {
                 let (values, codes) = self.encoded::<Decimal128Type>(data_type, rows)?;
                 // A product or a `CASE` has a wide type, but seldom a wide value.
-                match (numbers::all_fit_in_words(&values), codes) {
+                match (simd::all_fit_in_words(&values), codes) {
                     (true, codes) => terms::of_integers(&add_integers(&values, codes.as_deref(), &routes)),
                     (false, Some(codes)) => terms::add_i128(&simd::gathered(&values, &codes), &routes),
                     (false, None) => terms::add_i128(&values, &routes),

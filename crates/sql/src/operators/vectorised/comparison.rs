@@ -1,28 +1,13 @@
 //! Compares integers, decimals, dates and times with the processor's widest vectors. Arrow's kernel is compiled
 //! for the build's baseline, which has no comparison of 64-bit integers.
-//!
-//! A side that is a dictionary is expanded a strip of rows at a time, which stays in the processor's nearest cache.
 
-use std::ops::Range;
-
-use arrow::array::{Array, AsArray, BooleanArray, UInt16Array};
+use arrow::array::{Array, AsArray, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::datatypes::{ArrowNativeTypeOp, DataType, UInt16Type};
+use arrow::datatypes::DataType;
 use datafusion::logical_expr::{ColumnarValue, Operator as Op};
-use firstlight_storage::simd::{self, Dictionary};
+use firstlight_storage::simd;
 
-use super::operand::Operand;
-
-const STRIP_ROWS: usize = 1024;
-
-trait Integer: ArrowNativeTypeOp + From<u16> {}
-impl<T: ArrowNativeTypeOp + From<u16>> Integer for T {}
-
-/// One side of a comparison. With `codes`, its `values` are a dictionary's entries, none of which is NULL.
-struct Side {
-    values: Operand,
-    codes: Option<UInt16Array>,
-}
+use super::strips::{Integer, STRIP_ROWS, Side};
 
 /// `None` unless the left side is an array or a dictionary of such a type, and the right has the same.
 pub(super) fn compare(left: &ColumnarValue, op: Op, right: &ColumnarValue) -> Option<BooleanArray> {
@@ -38,49 +23,6 @@ pub(super) fn compare(left: &ColumnarValue, op: Op, right: &ColumnarValue) -> Op
     let (left, right, rows) = (side(left)?, side(right)?, array.len());
     let nulls = NullBuffer::union(left.nulls(rows).as_ref(), right.nulls(rows).as_ref());
     Some(BooleanArray::new(outcomes_of([&left, &right], op, rows), nulls))
-}
-
-impl Side {
-    fn of(value: &ColumnarValue) -> Option<Side> {
-        if let ColumnarValue::Array(array) = value
-            && let Some(dictionary) = array.as_dictionary_opt::<UInt16Type>()
-        {
-            let entries = Some(dictionary.values().clone()).filter(|entries| entries.null_count() == 0)?;
-            return Some(Side { values: Operand::of(&entries.into())?, codes: Some(dictionary.keys().clone()) });
-        }
-        Some(Side { values: Operand::of(value)?, codes: None })
-    }
-
-    fn nulls(&self, rows: usize) -> Option<NullBuffer> {
-        self.codes.as_ref().map_or_else(|| self.values.nulls(rows), |codes| codes.nulls().cloned())
-    }
-
-    fn strips<T: Integer>(&self) -> Strips<'_, T> {
-        match &self.codes {
-            Some(codes) => Strips::Coded(Dictionary::new(self.values.values()), codes.values(), Vec::new()),
-            None => Strips::Plain(self.values.values()),
-        }
-    }
-}
-
-/// Gives the values of a side that is not a constant.
-enum Strips<'a, T> {
-    Plain(&'a [T]),
-    /// The last strip is kept, to reuse its memory.
-    Coded(Dictionary<'a, T>, &'a [u16], Vec<T>),
-}
-
-impl<T: Integer> Strips<'_, T> {
-    fn get(&mut self, rows: Range<usize>) -> &[T] {
-        match self {
-            Strips::Plain(values) => &values[rows],
-            Strips::Coded(dictionary, codes, strip) => {
-                strip.clear();
-                dictionary.expand_onto(strip, &codes[rows]);
-                strip
-            }
-        }
-    }
 }
 
 fn outcomes<T: Integer>(sides: [&Side; 2], op: Op, rows: usize) -> BooleanBuffer {

@@ -2,9 +2,11 @@
 //!
 //! Invariant: a kernel gives the values that DataFusion would, or declines. So only DataFusion ever raises an error.
 
+mod arithmetic;
 mod blend;
 mod comparison;
 mod operand;
+mod strips;
 #[cfg(test)]
 mod tests;
 
@@ -43,8 +45,14 @@ struct Vectorised {
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Kernel {
     Compare(Op),
+    /// A product of decimals, which has this type.
+    Multiply(DataType),
+    /// A time plus an interval, times this sign.
+    Shift(i64),
+    Extreme { is_greatest: bool },
     Floor,
     Ceil,
+    RoundToEven,
     /// A `CASE` with results of this type.
     Blend(DataType),
 }
@@ -60,12 +68,24 @@ pub(super) fn vectorise(node: Physical, schema: &Schema) -> Physical {
 impl Kernel {
     fn of(node: &Physical, schema: &Schema) -> Option<Kernel> {
         if let Some(binary) = node.downcast_ref::<BinaryExpr>() {
-            return is_comparison(*binary.op()).then_some(Kernel::Compare(*binary.op()));
+            let constant = binary.right().downcast_ref::<Literal>().map(Literal::value);
+            return match (*binary.op(), constant) {
+                (Op::Plus, Some(ScalarValue::IntervalMonthDayNano(_))) => Some(Kernel::Shift(1)),
+                (Op::Minus, Some(ScalarValue::IntervalMonthDayNano(_))) => Some(Kernel::Shift(-1)),
+                (Op::Multiply, _) => {
+                    node.data_type(schema).ok().filter(|it| matches!(it, DataType::Decimal128(..))).map(Kernel::Multiply)
+                }
+                (op, _) => is_comparison(op).then_some(Kernel::Compare(op)),
+            };
         }
         if let Some(call) = node.downcast_ref::<ScalarFunctionExpr>() {
             return match (call.name(), call.args().len(), call.return_type()) {
                 ("floor", 1, DataType::Float64) => Some(Kernel::Floor),
                 ("ceil", 1, DataType::Float64) => Some(Kernel::Ceil),
+                ("round_to_even", 1, DataType::Float64) => Some(Kernel::RoundToEven),
+                (name @ ("greatest" | "least"), 2..=BRANCHES_MAX, result) if can_blend(result) => {
+                    Some(Kernel::Extreme { is_greatest: name == "greatest" })
+                }
                 _ => None,
             };
         }
@@ -75,11 +95,18 @@ impl Kernel {
         is_cheap.then(|| case.data_type(schema).ok().filter(can_blend).map(Kernel::Blend))?
     }
 
-    fn apply(&self, arguments: &[ColumnarValue]) -> Option<ArrayRef> {
+    fn apply(&self, arguments: &[ColumnarValue], rows: usize) -> Option<ArrayRef> {
         match (self, arguments) {
             (Kernel::Compare(op), [left, right]) => Some(Arc::new(comparison::compare(left, *op, right)?)),
             (Kernel::Floor, [ColumnarValue::Array(doubles)]) => map_doubles(doubles, f64::floor),
             (Kernel::Ceil, [ColumnarValue::Array(doubles)]) => map_doubles(doubles, f64::ceil),
+            (Kernel::RoundToEven, [ColumnarValue::Array(doubles)]) => map_doubles(doubles, f64::round_ties_even),
+            (Kernel::Multiply(data_type), [left, right]) => arithmetic::multiply(left, right, data_type),
+            (
+                &Kernel::Shift(sign),
+                [ColumnarValue::Array(times), ColumnarValue::Scalar(ScalarValue::IntervalMonthDayNano(interval))],
+            ) => arithmetic::shift(times, sign, (*interval)?),
+            (&Kernel::Extreme { is_greatest }, _) => arithmetic::extreme(arguments, is_greatest, rows),
             _ => None,
         }
     }
@@ -117,7 +144,7 @@ fn map_doubles(array: &ArrayRef, convert: impl Fn(f64) -> f64) -> Option<ArrayRe
 impl PhysicalExpr for Vectorised {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
         let evaluate = |child: &Physical| match (&self.kernel, child.downcast_ref::<OfOneColumn>()) {
-            (Kernel::Compare(_), Some(child)) => child.encoded(batch).map(ColumnarValue::Array),
+            (Kernel::Compare(_) | Kernel::Multiply(_), Some(child)) => child.encoded(batch).map(ColumnarValue::Array),
             _ => child.evaluate(batch),
         };
         let arguments = self.node.children().into_iter().map(evaluate).collect::<Result<Vec<_>>>();
@@ -132,7 +159,7 @@ impl PhysicalExpr for Vectorised {
             return blended.map_or_else(|| self.node.evaluate(batch), |array| Ok(array.into()));
         }
         let mut arguments = arguments?;
-        if let Some(array) = self.kernel.apply(&arguments) {
+        if let Some(array) = self.kernel.apply(&arguments, batch.num_rows()) {
             return Ok(array.into());
         }
         for (argument, child) in arguments.iter_mut().zip(self.node.children()) {

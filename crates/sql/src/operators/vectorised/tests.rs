@@ -1,7 +1,8 @@
 use arrow::array::Int64Array;
 use arrow::compute::cast;
-use arrow::datatypes::Field;
+use arrow::datatypes::{Field, TimeUnit};
 use datafusion::common::DFSchema;
+use datafusion::functions::core::expr_fn::{greatest, least};
 use datafusion::functions::math::expr_fn::{ceil, floor};
 use datafusion::logical_expr::{Expr, binary_expr, col, lit, when};
 use firstlight_model::mix;
@@ -85,5 +86,44 @@ fn a_branch_fails_only_on_the_rows_that_take_it() {
 fn doubles_are_rounded_as_in_datafusion() {
     for round in [floor, ceil] {
         assert!(assert_as_in_datafusion(&round(col("a") / col("b")), &pairs(&DataType::Float64)));
+    }
+}
+
+#[test]
+fn products_and_extremes_are_those_of_datafusion() {
+    for data_type in [DataType::Int32, DataType::Decimal128(18, 2), DataType::Decimal128(24, 2), DataType::Float64] {
+        let constant = |value: Option<i64>| lit(ScalarValue::Int64(value).cast_to(&data_type).unwrap());
+        let (input, operands) = (pairs(&data_type), [col("a"), -col("b"), constant(Some(-3)), constant(None)]);
+        for (left, right) in operands.iter().flat_map(|left| operands.iter().map(move |right| (left, right))) {
+            for extreme in [greatest, least] {
+                assert_as_in_datafusion(&extreme(vec![left.clone(), right.clone()]), &input);
+                assert!(assert_as_in_datafusion(&extreme(vec![col("a"), constant(None), col("b")]), &input));
+            }
+            if data_type.is_decimal() {
+                let has_value = assert_as_in_datafusion(&(left.clone() * right.clone()), &input);
+                assert!(has_value || data_type == DataType::Decimal128(24, 2));
+            }
+        }
+    }
+}
+
+#[test]
+fn times_are_shifted_as_in_datafusion() {
+    let intervals = [(0, 0, 7_200_000_000_000), (0, -3, 1_000), (0, 1, -1), (1, 0, 0), (0, i32::MAX, 0), (0, 0, i64::MAX)];
+    let zones = [None, Some("+00:00"), Some("Europe/Paris")];
+    for (unit, per_second) in [(TimeUnit::Microsecond, 1_000_000), (TimeUnit::Nanosecond, 1_000_000_000)] {
+        for (zone, last) in zones.into_iter().flat_map(|zone| [-1, i64::MAX].map(|last| (zone, last))) {
+            // Paris turned its clocks forward an hour before the first.
+            let ticks = Int64Array::from(vec![Some(1_774_749_600 * per_second), None, Some(last)]);
+            let data_type = DataType::Timestamp(unit, zone.map(Into::into));
+            let input = (pairs(&data_type).0, RowBatch::new(vec![cast(&ticks, &data_type).unwrap()], 3));
+            for (months, days, nanoseconds) in intervals {
+                let interval = || lit(ScalarValue::new_interval_mdn(months, days, nanoseconds));
+                for shifted in [col("a") + interval(), col("a") - interval()] {
+                    let is_huge = last == i64::MAX || days == i32::MAX || nanoseconds == i64::MAX;
+                    assert!(assert_as_in_datafusion(&shifted, &input) || is_huge);
+                }
+            }
+        }
     }
 }
