@@ -32,6 +32,8 @@ CONDITIONS = [
     "coalesce(channel, 'none') = 'none'",
     "km > 12 AND km <= 150",
     "bay IS NULL AND kg * 10 < km",
+    "channel >= 'app' AND channel <> 'web'",
+    "channel > '12' AND channel <= 'app'",
 ]
 
 AGGREGATES = """
@@ -91,8 +93,24 @@ def test_functions_of_times_and_narrow_decimals_agree_with_duckdb(firstlight, tm
         cluster.add_table("t", table.path)
         for key in [*keys, "time_bucket(INTERVAL 90 MINUTE, seen)", "time_bucket(INTERVAL 90 SECOND, seen)"]:
             sql = f"""SELECT {key} AS k, sum(price * 1.1) AS paid, min(price) AS least,
-                count(*) FILTER (WHERE seen >= due) AS late FROM t GROUP BY 1"""
+                count(*) FILTER (WHERE seen >= due) AS late, sum(date_diff('minute', seen, due)) AS minutes
+                FROM t WHERE minute(instant) <> hour(due) OR second(due) = 7 GROUP BY 1"""
             assert oracle.compute(sql).difference(final(cluster.api.run(sql, time_zone=zone))["rows"]) is None, key
+
+
+def test_rows_that_lose_on_a_leading_key_and_rolled_up_codes_change_no_answer(firstlight, table, tmp_path):
+    """The leading keys have NULLs and many ties. The sample has blocks retire some rows, which must beat no other."""
+    calls = """count(*) AS n, arg_max(channel, km) AS furthest, arg_min(price, seen) FILTER (WHERE bay > 2) AS earliest,
+        first(id ORDER BY kg DESC NULLS FIRST, id) AS a, last(id ORDER BY kg DESC NULLS FIRST, km) AS b,
+        first(id ORDER BY price, id DESC) AS c, last(id ORDER BY bay NULLS FIRST, km) AS d,
+        last(id ORDER BY kg, id) AS e, first(id ORDER BY price DESC, id) AS f, sum(price * bay) AS paid"""
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory=column_cache.ROOMY) as cluster:
+        cluster.add_table("t", table.path, sample="1/4")
+        cluster.run("table", "wait", "t")
+        oracle = Oracle({"t": table})
+        for keys in ["channel, bay", "ROLLUP (channel, bay)", "CUBE (bay, channel)"]:
+            sql = f"SELECT channel, bay, grouping(channel, bay) AS level, {calls} FROM t GROUP BY {keys}"
+            assert oracle.compute(sql).difference(final(cluster.api.run(sql))["rows"]) is None, keys
 
 
 def test_a_small_node_keeps_columns_on_its_disk_through_a_restart_and_decodes_damaged_ones_again(

@@ -177,7 +177,11 @@ impl<'a> Grouper<'a> {
 }
 
 /// The hash and key columns of the page of so many `rows`, and each row's place in that.
-pub(super) fn group(encodings: &[Encoding], keys: Vec<Vec<ArrayRef>>, rows: usize) -> Result<(Vec<ArrayRef>, RowGroups)> {
+pub(super) fn group(
+    encodings: &[Encoding],
+    keys: Vec<Vec<ArrayRef>>,
+    rows: usize,
+) -> Result<(Vec<ArrayRef>, RowGroups)> {
     let reserve_to_align = |count: usize| reserve_if_large(count * (ALIGNMENT_BYTES + KEY_BYTES * encodings.len()));
     if let Some(keys) = keys_of_many_groups(encodings, &keys, rows)? {
         reserve_to_align(rows)?;

@@ -46,7 +46,7 @@ impl Expression {
         })?;
         let metered = checked.data.transform_up(|node| meter(node).map(Transformed::yes))?;
         let root = metered.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data;
-Ok(Expression { root, grains: TimeGrain::all_in(expr, schema) })
+        Ok(Expression { root, grains: TimeGrain::all_in(expr, schema) })
     }
 
     /// Compiles the expression just as DataFusion would, without our adaptations.

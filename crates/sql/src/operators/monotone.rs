@@ -16,11 +16,10 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator as Op};
 use firstlight_storage::tables::ColumnStatistics;
 
-use super::ticks::{DAY_S, HOUR_S, ticks_of};
 use super::batch::decode;
+use super::ticks::{DAY_S, HOUR_S, ticks_of};
 use super::{Expression, RowBatch};
 use crate::error::Result;
-
 
 /// From about 1700 to 2200. Nothing overflows there, even in nanoseconds, and every year has four digits.
 const TAME_S: std::ops::Range<i64> = -270 * 365 * DAY_S..230 * 365 * DAY_S;

@@ -31,7 +31,8 @@ pub(super) fn multiply(left: &ColumnarValue, right: &ColumnarValue, data_type: &
         if !simd::all_fit_in_words(left) || !simd::all_fit_in_words(right) {
             return None;
         }
-        products.extend(left.iter().zip(right).map(|(&left, &right)| i128::from(left as i64) * i128::from(right as i64)));
+        products
+            .extend(left.iter().zip(right).map(|(&left, &right)| i128::from(left as i64) * i128::from(right as i64)));
     }
     Some(Arc::new(Decimal128Array::new(products.into(), nulls).with_data_type(data_type.clone())))
 }
@@ -42,7 +43,8 @@ pub(super) fn shift(times: &ArrayRef, sign: i64, interval: IntervalMonthDayNano)
     let (data, tick_ns) = (times.to_data(), NANOSECONDS / per_second);
     let ticks = &data.buffer::<i64>(0)[..times.len()];
     let (least, greatest) = simd::bounds(ticks)?;
-    let (of_days, of_rest) = (i64::from(interval.days).checked_mul(DAY_S * per_second)?, interval.nanoseconds / tick_ns);
+    let (of_days, of_rest) =
+        (i64::from(interval.days).checked_mul(DAY_S * per_second)?, interval.nanoseconds / tick_ns);
     let is_safe = |ticks: i64| ticks.unsigned_abs() <= (SAFE_SPAN_S * per_second) as u64;
     let is_whole = interval.months == 0 && interval.nanoseconds % tick_ns == 0;
     if !is_whole || ![least, greatest, of_days, of_rest].into_iter().all(is_safe) {

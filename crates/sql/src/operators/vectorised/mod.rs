@@ -49,7 +49,9 @@ enum Kernel {
     Multiply(DataType),
     /// A time plus an interval, times this sign.
     Shift(i64),
-    Extreme { is_greatest: bool },
+    Extreme {
+        is_greatest: bool,
+    },
     Floor,
     Ceil,
     RoundToEven,
@@ -72,9 +74,11 @@ impl Kernel {
             return match (*binary.op(), constant) {
                 (Op::Plus, Some(ScalarValue::IntervalMonthDayNano(_))) => Some(Kernel::Shift(1)),
                 (Op::Minus, Some(ScalarValue::IntervalMonthDayNano(_))) => Some(Kernel::Shift(-1)),
-                (Op::Multiply, _) => {
-                    node.data_type(schema).ok().filter(|it| matches!(it, DataType::Decimal128(..))).map(Kernel::Multiply)
-                }
+                (Op::Multiply, _) => node
+                    .data_type(schema)
+                    .ok()
+                    .filter(|it| matches!(it, DataType::Decimal128(..)))
+                    .map(Kernel::Multiply),
                 (op, _) => is_comparison(op).then_some(Kernel::Compare(op)),
             };
         }

@@ -109,7 +109,8 @@ fn products_and_extremes_are_those_of_datafusion() {
 
 #[test]
 fn times_are_shifted_as_in_datafusion() {
-    let intervals = [(0, 0, 7_200_000_000_000), (0, -3, 1_000), (0, 1, -1), (1, 0, 0), (0, i32::MAX, 0), (0, 0, i64::MAX)];
+    let intervals =
+        [(0, 0, 7_200_000_000_000), (0, -3, 1_000), (0, 1, -1), (1, 0, 0), (0, i32::MAX, 0), (0, 0, i64::MAX)];
     let zones = [None, Some("+00:00"), Some("Europe/Paris")];
     for (unit, per_second) in [(TimeUnit::Microsecond, 1_000_000), (TimeUnit::Nanosecond, 1_000_000_000)] {
         for (zone, last) in zones.into_iter().flat_map(|zone| [-1, i64::MAX].map(|last| (zone, last))) {
