@@ -81,14 +81,19 @@ def test_a_block_of_several_batches_is_filtered_while_packed(firstlight, tmp_pat
 def test_functions_of_times_and_narrow_decimals_agree_with_duckdb(firstlight, tmp_path, zone):
     """The times span a change of the clock by half an hour, and each minute has enough rows to be evaluated once."""
     rows = """SELECT TIMESTAMP '2026-10-03 09:00:00' + to_seconds(3 * i) AS seen, seen AT TIME ZONE 'UTC' AS instant,
-        seen + to_seconds(i % 3 - 1) AS due, if(i % 13 = 0, NULL, (i * 79 % 2003 / 20 - 50)::DECIMAL(12, 2)) AS price
+        seen + to_seconds(i % 3 - 1) AS due, if(i % 13 = 0, NULL, (i * 79 % 2003 / 20 - 50)::DECIMAL(12, 2)) AS price,
+        nullif(i % 128 * 2 - 128, 6)::TINYINT AS tiny, DATE '1969-01-01' + (i % 999)::INT AS born
         FROM range(30000) AS numbers(i)"""
     table = Table(tmp_path / "t.parquet")
     pq.write_table(duckdb.sql(rows).to_arrow_table(), table.path, use_dictionary=False)
     oracle = Oracle({"t": table})
     oracle.db.execute(f"SET TimeZone = '{zone}'")
     keys = ["epoch(date_trunc('day', {0}))", "hour({0}) * 60 + minute({0})", "{0}::DATE", "hour({0}) + second({0})"]
+    keys += [f"strftime({{0}}, '{fields}')" for fields in ("%A %-d", "%H", "%H:%M", "%S")]
     keys = [key.format(column) for key in keys for column in ("seen", "instant")]
+    keys += ["month(born)", "CASE WHEN tiny < -3 THEN 'low' WHEN tiny IS NULL THEN 'none' END", "abs(tiny + 129)"]
+    # No row has the 1 that would fail.
+    keys += ["(CASE WHEN tiny = 1 THEN 'x' ELSE '7' END)::INT"]
     with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory=column_cache.ROOMY) as cluster:
         cluster.add_table("t", table.path)
         for key in [*keys, "time_bucket(INTERVAL 90 MINUTE, seen)", "time_bucket(INTERVAL 90 SECOND, seen)"]:

@@ -41,15 +41,16 @@ pub(super) fn binary_of_values<'a>(values: impl ExactSizeIterator<Item = Option<
     Ok(Arc::new(BinaryArray::new(offsets(&ends)?, bytes.into(), nulls.finish())))
 }
 
-/// Like [`binary_of_values`], for values that are cheap to go through twice, so that the bytes never have to grow.
-pub(super) fn binary_of_measured<'a>(
-    values: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
-    nulls: Option<NullBuffer>,
-) -> Result<ArrayRef> {
-    let total: usize = values.clone().map(<[u8]>::len).sum();
+/// Like [`binary_of_values`], for values that lie all over memory.
+pub(super) fn binary_of_scattered(values: &[&[u8]], nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    const PREFETCHED_AHEAD: usize = 16;
+    let total: usize = values.iter().map(|value| value.len()).sum();
     check_length(total)?;
     let (mut bytes, mut offsets) = (Vec::with_capacity(total), vec![0; values.len() + 1]);
-    for (value, offset) in values.zip(&mut offsets[1..]) {
+    for (row, (value, offset)) in values.iter().zip(&mut offsets[1..]).enumerate() {
+        if let Some([first, .., last]) = values.get(row + PREFETCHED_AHEAD) {
+            [first, last].into_iter().for_each(|byte| simd::prefetch(std::slice::from_ref(byte)));
+        }
         bytes.extend_from_slice(value);
         *offset = bytes.len() as i32;
     }

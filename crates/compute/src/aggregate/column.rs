@@ -6,22 +6,18 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array, NullBufferBuilder, make_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use arrow_select::dictionary::garbage_collect_any_dictionary;
 use firstlight_storage::simd;
-use hashbrown::HashTable;
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::arrays::{SHORT_BYTES, binary_of_measured, binary_of_short};
+use super::arrays::{binary_of_scattered, binary_of_short};
 use super::dictionary::{DictionaryEncoded, logical_nulls};
 use super::encoding::{Encoding, cast};
 use super::error::failure;
+use super::interner::StringInterner;
 use crate::error::Result;
-
-/// A dictionary's strings are mostly distinct, so room for them is made at once. Those of rows may all be the same.
-const RESERVED_STRINGS_MAX: usize = 1024;
 
 pub(super) struct Column {
     /// A word for each row or, if there are `codes`, for each dictionary entry. The word under a NULL is arbitrary.
@@ -102,19 +98,15 @@ impl Column {
         if self.stored_type != DataType::Binary {
             return self;
         }
-        let mut order: Vec<usize> = (0..self.strings.spans.len()).collect();
-        order.sort_unstable_by_key(|&code| self.strings.get(code));
-        let mut ranks = vec![0; order.len()];
-        order.iter().enumerate().for_each(|(rank, &code)| ranks[code] = rank as i64);
+        let ranks = self.strings.sort();
         self.words.iter_mut().for_each(|word| *word = ranks.get(*word as usize).copied().unwrap_or(0));
-        self.strings.spans = order.iter().map(|&code| self.strings.spans[code]).collect();
         self
     }
 
     /// The least and the greatest that a word can be.
     pub fn bounds(&self) -> (i64, i64) {
         if self.stored_type == DataType::Binary {
-            return (0, self.strings.spans.len().saturating_sub(1) as i64);
+            return (0, self.strings.digests().len().saturating_sub(1) as i64);
         }
         simd::bounds(&self.words).unwrap_or((i64::MAX, i64::MIN))
     }
@@ -124,7 +116,7 @@ impl Column {
         if self.stored_type != DataType::Binary {
             return self.words.iter().map(|&word| word as u64).collect();
         }
-        let digests: Vec<u64> = self.strings.spans.iter().map(|span| span.digest).collect();
+        let digests = self.strings.digests();
         self.words.iter().map(|&code| digests.get(code as usize).copied().unwrap_or(0)).collect()
     }
 
@@ -163,7 +155,7 @@ impl Column {
             }
             let valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
             let value = |(row, &code)| if valid(row) { self.strings.get(code as usize) } else { &[] };
-            return binary_of_measured(words.iter().enumerate().map(value), nulls.clone());
+            return binary_of_scattered(&Vec::from_iter(words.iter().enumerate().map(value)), nulls.clone());
         }
         for_each_null(nulls.as_ref(), |row| words[row] = 0);
         Ok(match self.stored_type {
@@ -207,60 +199,6 @@ fn append(stored: &ArrayRef, strings: &mut StringInterner, words: &mut Vec<i64>)
     match stored.data_type() {
         DataType::Int32 => simd::extend_mapped(words, stored.as_primitive::<Int32Type>().values(), i64::from),
         DataType::Int64 => words.extend_from_slice(stored.as_primitive::<Int64Type>().values()),
-        _ => {
-            let values: &BinaryArray = stored.as_binary();
-            strings.reserve(values.len().min(RESERVED_STRINGS_MAX));
-            words.extend(values.iter().map(|value| value.map_or(0, |value| strings.intern(value).into())));
-        }
-    }
-}
-
-/// The distinct byte strings of a column.
-#[derive(Default)]
-struct StringInterner {
-    bytes: Vec<u8>,
-    spans: Vec<Span>,
-    /// Each string's hash and code, while strings are being added.
-    codes: HashTable<(u64, u32)>,
-}
-
-#[derive(Clone, Copy)]
-struct Span {
-    start: usize,
-    end: usize,
-    digest: u64,
-}
-
-impl StringInterner {
-    fn get(&self, code: usize) -> &[u8] {
-        let Span { start, end, .. } = self.spans[code];
-        &self.bytes[start..end]
-    }
-
-    /// Each string as [`binary_of_short`] takes it, if they are all short, and fewer than `count`.
-    fn padded_if_fewer_than(&self, count: usize) -> Option<Vec<([u8; SHORT_BYTES], usize)>> {
-        let pad = |code| {
-            let (string, mut padded) = (self.get(code), [0; SHORT_BYTES]);
-            padded.get_mut(..string.len())?.copy_from_slice(string);
-            Some((padded, string.len()))
-        };
-        (self.spans.len() < count).then(|| (0..self.spans.len()).map(pad).collect())?
-    }
-
-    fn reserve(&mut self, strings: usize) {
-        self.spans.reserve(strings);
-        self.codes.reserve(strings, |&(hash, _)| hash);
-    }
-
-    fn intern(&mut self, value: &[u8]) -> u32 {
-        let hash = xxh3_64(value);
-        if let Some(&(_, code)) = self.codes.find(hash, |&(_, code)| self.get(code as usize) == value) {
-            return code;
-        }
-        let code = self.spans.len() as u32;
-        self.spans.push(Span { start: self.bytes.len(), end: self.bytes.len() + value.len(), digest: hash });
-        self.bytes.extend_from_slice(value);
-        self.codes.insert_unique(hash, (hash, code), |&(hash, _)| hash);
-        code
+        _ => strings.extend(stored.as_binary(), words),
     }
 }

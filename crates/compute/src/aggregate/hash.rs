@@ -66,7 +66,7 @@ fn of_digests(mut keys: impl Iterator<Item = Vec<u64>>) -> Vec<u32> {
     simd::mapped(&states, |state| (state >> 32) as u32)
 }
 
-fn digests(key: &ArrayRef) -> Vec<u64> {
+pub(super) fn digests(key: &ArrayRef) -> Vec<u64> {
     let mut digests: Vec<u64> = match key.as_binary_opt::<i32>() {
         Some(strings) => (0..key.len()).map(|row| xxh3_64(strings.value(row))).collect(),
         None => widen(key).into_iter().map(|word| word as u64).collect(),

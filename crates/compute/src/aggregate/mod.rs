@@ -34,6 +34,7 @@ mod floats;
 mod grouper;
 mod grouping;
 mod hash;
+mod interner;
 mod key_codes;
 mod key_counts;
 mod layout;

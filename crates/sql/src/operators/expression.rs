@@ -21,6 +21,7 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
 use super::batch::RowBatch;
 use super::metered::meter;
+use super::narrow_range;
 use super::of_one_column::{OfOneColumn, column_of, expand_dictionary};
 use super::sizes::{reserve, spend};
 use super::time_grain::TimeGrain;
@@ -34,6 +35,8 @@ type Physical = Arc<dyn PhysicalExpr>;
 pub(crate) struct Expression {
     root: Physical,
     grains: Arc<[TimeGrain]>,
+    /// The columns that are worth a dictionary if their [range is narrow](narrow_range).
+    ranged: Arc<[usize]>,
 }
 
 impl Expression {
@@ -46,7 +49,7 @@ impl Expression {
         })?;
         let metered = checked.data.transform_up(|node| meter(node).map(Transformed::yes))?;
         let root = metered.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data;
-        Ok(Expression { root, grains: TimeGrain::all_in(expr, schema) })
+        Ok(Expression { root, grains: TimeGrain::all_in(expr, schema), ranged: narrow_range::columns_in(expr, schema) })
     }
 
     /// Compiles the expression just as DataFusion would, without our adaptations.
@@ -72,9 +75,15 @@ impl Expression {
         }
     }
 
-    /// Rows for which the expression has the same values. Times that it tells apart only coarsely are dictionaries.
+    /// Rows for which the expression has the same values, with more of their columns as dictionaries.
     pub(super) fn coarsened<'a>(&self, rows: &'a RowBatch) -> Cow<'a, RowBatch> {
-        self.grains.iter().fold(Cow::Borrowed(rows), |rows, grain| grain.round(rows))
+        let times = self.grains.iter().map(|grain| (grain.column, grain.encode(&rows.columns[grain.column])));
+        let integers = self.ranged.iter().map(|&column| (column, narrow_range::encode(&rows.columns[column])));
+        let mut coarsened = Cow::Borrowed(rows);
+        for (column, encoded) in times.chain(integers) {
+            encoded.into_iter().for_each(|encoded| coarsened.to_mut().columns[column] = encoded);
+        }
+        coarsened
     }
 
     /// Evaluates a predicate for each row.

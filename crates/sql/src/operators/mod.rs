@@ -30,6 +30,7 @@ pub(crate) mod local;
 mod metered;
 mod metered_window;
 mod monotone;
+mod narrow_range;
 mod of_one_column;
 mod order;
 mod partitioned_join;

@@ -3,7 +3,6 @@
 //! Invariant: the expression reads a column only through functions that are known by name to give the same for all the
 //! times in one *grain*: a minute, an hour or a day of UTC. So the column may be rounded down to that, and is a dictionary.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt16Array};
@@ -15,7 +14,6 @@ use datafusion::logical_expr::{Expr, ExprSchemable};
 use firstlight_storage::simd;
 use firstlight_storage::tables::dictionary_of;
 
-use super::batch::RowBatch;
 use super::ticks::{DAY_S, HOUR_S, ticks_of};
 
 const MINUTE_S: i64 = 60;
@@ -32,7 +30,7 @@ const COLUMNS_MAX: usize = 8;
 /// A column of times, and how finely an expression tells them apart.
 #[derive(Debug)]
 pub(super) struct TimeGrain {
-    column: usize,
+    pub column: usize,
     ticks: i64,
     earliest: i64,
 }
@@ -64,15 +62,8 @@ impl TimeGrain {
         (visit.ok()? != TreeNodeRecursion::Stop).then_some(grain)
     }
 
-    /// The same rows with the column rounded down, unless its grains are too many to be worth a dictionary.
-    pub(super) fn round<'a>(&self, mut rows: Cow<'a, RowBatch>) -> Cow<'a, RowBatch> {
-        if let Some(rounded) = self.encode(&rows.columns[self.column]) {
-            rows.to_mut().columns[self.column] = rounded;
-        }
-        rows
-    }
-
-    fn encode(&self, times: &ArrayRef) -> Option<ArrayRef> {
+    /// The times rounded down, unless their grains are too many to be worth a dictionary.
+    pub(super) fn encode(&self, times: &ArrayRef) -> Option<ArrayRef> {
         ticks_of(times.data_type())?;
         let ticks = cast(times, &DataType::Int64).ok()?;
         let ticks = ticks.as_primitive::<Int64Type>().values();
@@ -105,6 +96,11 @@ fn grain_of(node: &Expr, schema: &DFSchema) -> Option<i64> {
             ("date_bin" | "time_bucket", [Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(width)), _), time]) => {
                 (time, [DAY_S, HOUR_S, MINUTE_S].into_iter().find(|it| width.nanoseconds % (it * 1_000_000_000) == 0)?)
             }
+            ("strftime", [time, Expr::Literal(format, _)]) => {
+                // An instant is written in the query's time zone.
+                let is_local = matches!(time.get_type(schema), Ok(DataType::Timestamp(_, None)));
+                (time, grain_of_format(format.try_as_str()??)?.min(if is_local { DAY_S } else { MINUTE_S }))
+            }
             (name, [time]) if name.starts_with("cast_to_") && is_date() => (time, DAY_S),
             _ => return None,
         },
@@ -117,6 +113,15 @@ fn grain_of(node: &Expr, schema: &DFSchema) -> Option<i64> {
         }
         _ => None,
     }
+}
+
+fn grain_of_format(format: &str) -> Option<i64> {
+    format.split('%').skip(1).try_fold(DAY_S, |grain_s, field| match field.trim_start_matches('-').chars().next()? {
+        'Y' | 'y' | 'm' | 'b' | 'B' | 'd' | 'j' | 'a' | 'A' | 'u' | 'w' | 'G' | 'V' | 'U' | 'W' => Some(grain_s),
+        'H' | 'I' | 'p' => Some(grain_s.min(HOUR_S)),
+        'M' => Some(MINUTE_S),
+        _ => None,
+    })
 }
 
 fn grain_of_unit(unit: &str) -> Option<i64> {

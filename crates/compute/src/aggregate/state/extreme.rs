@@ -16,15 +16,15 @@ use crate::aggregate::column::{Column, for_each_null};
 use crate::error::Result;
 
 pub(super) fn accumulate(input: &ComparedArgument, greatest: bool, rows: &GroupedRows) -> Result<ArrayRef> {
-    // Packed rows seldom repeat, so a dictionary of them would cost a hash and a sort for nothing.
-    let batches = rows.batches(input.argument);
-    if batches.iter().all(|batch| *batch.data_type() == DataType::Binary) {
+    if let Some(batches) = input.plain_strings(rows)? {
         let (routes, values) =
             (rows.route(&input.selection), batches.iter().flat_map(|batch| batch.as_binary::<i32>()));
         return extreme_strings(routes.iter().zip(values), rows.groups, greatest);
     }
-    let (column, routes) =
-        (Column::of_entries(&input.encoding, batches)?.into_ordered(), rows.routes(&input.selection));
+    let (column, routes) = (
+        Column::of_entries(&input.encoding, rows.batches(input.argument))?.into_ordered(),
+        rows.routes(&input.selection),
+    );
     // A word's merit is greater the more extreme it is, and zero for the least extreme of all.
     let flip = if greatest { i64::MIN } else { i64::MAX };
     let (words, merit) = (&column.words[..], move |word: i64| (word ^ flip) as u64);

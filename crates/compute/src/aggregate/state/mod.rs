@@ -69,6 +69,14 @@ pub(super) struct Addends<'a> {
 }
 
 impl ComparedArgument {
+    /// The batches in their stored form, if they are text or bytes with no dictionary. Those seldom repeat, so numbering
+    /// them would cost more than it saved.
+    fn plain_strings(&self, rows: &GroupedRows) -> Result<Option<Vec<ArrayRef>>> {
+        let batches = rows.batches(self.argument);
+        let are_plain = batches.iter().all(|batch| matches!(batch.data_type(), DataType::Utf8 | DataType::Binary));
+        are_plain.then(|| batches.iter().map(|batch| self.encoding.encode(batch)).collect()).transpose()
+    }
+
     fn column(&self, rows: &GroupedRows) -> Result<Column> {
         Column::new(&self.encoding, rows.batches(self.argument))
     }

@@ -11,6 +11,7 @@ use firstlight_storage::simd;
 use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of, binary_rows};
+use crate::aggregate::hash;
 use crate::error::Result;
 
 const INDEX_BITS: u32 = 14;
@@ -26,8 +27,11 @@ pub(super) fn accumulate(input: &ComparedArgument, rows: &GroupedRows) -> Result
         let rank = ((hash << INDEX_BITS).leading_zeros() as usize + 1).min(MAX_RANK);
         ((hash >> (64 - INDEX_BITS)) as u16, rank as u8)
     };
-    let registers: Vec<Register> =
-        simd::mapped(&simd::mapped(&input.column(rows)?.digests(), |digest| mix(0, digest)), register);
+    let digests = match input.plain_strings(rows)? {
+        Some(batches) => Vec::from_iter(batches.iter().map(hash::digests)).concat(),
+        None => input.column(rows)?.digests(),
+    };
+    let registers: Vec<Register> = simd::mapped(&simd::mapped(&digests, |digest| mix(0, digest)), register);
     let mut sketches = Sketches::new();
     rows.for_each_group(&input.selection, &registers, |group| {
         group.iter().for_each(|&register| sketches.raise(register));

@@ -82,15 +82,16 @@ fn of_rows<'a, C: FromIterator<Option<T>>, T>(
     let (texts, patterns) = (arguments[0].as_string::<i32>(), arguments[1].as_string::<i32>());
     let groups = arguments[2..].iter().find_map(|it| it.as_primitive_opt::<Int64Type>());
     let flags = arguments[2..].iter().find_map(|it| it.as_string_opt::<i32>());
-    let mut compiled: Option<((&str, &str), Regex)> = None;
+    let mut compiled: Option<((&str, Option<&str>), Regex)> = None;
     let of_row = |row: usize| {
         if arguments.iter().any(|argument| argument.is_null(row)) {
             return Ok(None);
         }
-        let source = (patterns.value(row), flags.map_or("", |flags| flags.value(row)));
+        // No flags are not `""`, whose address is not mapped: `memcmp` then takes far longer.
+        let source = (patterns.value(row), flags.map(|flags| flags.value(row)));
         let (_, regex) = match &mut compiled {
             Some(known) if known.0 == source => known,
-            stale => stale.insert((source, compile(source.0, source.1, is_anchored)?)),
+            stale => stale.insert((source, compile(source.0, source.1.unwrap_or_default(), is_anchored)?)),
         };
         let Ok(group) = usize::try_from(groups.map_or(0, |groups| groups.value(row))) else {
             return exec_err!("The number of a pattern's group cannot be negative");
