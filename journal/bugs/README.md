@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 37 | 0 |
-| Wrong answers | 200 | 0 |
-| Crashes and hangs | 53 | 0 |
+| Wrong answers | 201 | 0 |
+| Crashes and hangs | 54 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 123 | 22 |
-| **All** | 435 | 23 |
+| Other broken promises | 129 | 20 |
+| **All** | 443 | 21 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -167,6 +167,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction](sql-median-of-a-hugeint-is-cut.md) | fixed | new |
 | [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | fixed | new |
+| [A subquery's struct is read as an outer table of its name, if another subquery reads that table past a column of that name](sql-member-is-read-as-an-outer-column.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
 | [Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's](sql-new-forms-differ-rarely.md) | fixed | new |
@@ -319,6 +320,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
 | [Two nodes that accept one loss can make the cluster take its metadata store for restored](store-accepted-twice-condemns-metadata.md) | fixed | new |
 | [On a saturated disk, a node on the embedded stores piles up blocked threads](store-saturated-disk-takes-every-thread.md) | fixed | new |
+| [A node that is starting exits if etcd is away for 20 s](store-starting-node-gives-up-on-etcd.md) | fixed | new |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
 | [An old copy of the `--store` folder that is mounted for a moment stops a stream for good](streams-old-copy-halts-a-stream.md) | fixed | new |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |
@@ -383,7 +385,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |
 | [The coverage of a `UNION ALL` left out the branches that were read whole](estimates-union-coverage.md) | fixed | samples 11, batch 6 |
 | [A job that has just been accepted is missing from the list](jobs-accepted-job-is-not-listed.md) | fixed | new |
-| [Under 80 analysts on four cores, with no fault, a slower machine misses both the 20 s for a first estimate and the 10 s for a refresh](jobs-answers-are-late-under-80-analysts.md) | **open** | new |
+| [Under 80 analysts on four cores, with no fault, a slower machine misses both the 20 s for a first estimate and the 10 s for a refresh](jobs-answers-are-late-under-80-analysts.md) | fixed | new |
 | [A running job fails if the store loses both the index of its table's sample and the jobs' copy of it](jobs-both-indexes-are-lost.md) | **open** | batch 2 |
 | [A sample's build can take a minute beside queries that refresh often](jobs-builds-starve-beside-deadlines.md) | fixed | new |
 | [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | fixed | new |
@@ -428,6 +430,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |
 | [A `UNION ALL` of large aggregates failed with "No field named", if a column had a subquery and the union was sorted or filtered](jobs-united-aggregates-lose-their-names.md) | fixed | found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md) |
 | [A job with a combiner gives another result once its table's sample is built](programs-combiner-depends-on-sample.md) | fixed | tables 28 |
+| [Each run of a user's command forks the whole node, so a continuous program falls behind on two cores](programs-each-command-forks-the-node.md) | fixed | new |
 | [An `--output` is refused for good while `stat` fails for the allowed folder itself](programs-failed-mount-refuses-an-output.md) | fixed | new |
 | [While a `stat` fails, a job may write its output inside another job's finished one](programs-failed-stat-admits-a-nested-output.md) | fixed | new |
 | [A job whose output is in place is listed as failed, if its coordinator dies and a `stat` then fails](programs-failed-stat-fails-a-finished-job.md) | fixed | new |
@@ -437,6 +440,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
 | [A running query of a sampled stream fails once its stopped cluster is moved](sample-of-moved-stream-fails-running-query.md) | fixed | new |
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
+| [Cross joins that fill the heap take a node of 512 MiB to 2 GiB past 1.25 times its `--memory`](security-full-heap-leaves-no-room-for-code.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
 | [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
 | [`lpad` and `rpad` panic for a constant negative length, if the filling is a column or NULL](sql-constant-negative-padding.md) | fixed | new |
@@ -459,6 +463,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
 | [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
+| [A third join `USING` one column is refused as ambiguous](sql-third-using-refused.md) | fixed | new |
 | [A Parquet column of times of day cannot be compared with a `TIME`, unless it is in microseconds](sql-times-of-two-units-refused.md) | **open** | new |
 | [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
 | [The first rows of a sorted outer join can run out of memory, or take very long](sql-top-rows-of-an-outer-join-need-it-whole.md) | fixed | new |
@@ -489,6 +494,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |
 | [A continuous program with one-second windows falls ever further behind on a node that new queries keep busy](windows-costly-program-falls-behind.md) | fixed | new |
+| [A node that cannot reach the shared store takes readers of windows, and sends them none](windows-cut-off-node-keeps-readers.md) | fixed | new |
 | [A continuous query with a HAVING that is never true is refused, with a message about unions](windows-false-condition-is-refused.md) | fixed | new |
 | [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
 | [One group that outgrows a merge ends a continuous job](windows-large-group-ends-a-query.md) | **open** | new |
@@ -497,7 +503,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A window with records is left out if a HAVING on its group key removes them all](windows-left-out-for-having.md) | fixed | windows 8 |
 | [A window with records is left out if a QUALIFY on its partition key removes them all](windows-left-out-for-qualify.md) | fixed | new |
 | [Another user's large job, or one large window, ends a continuous query for good](windows-memory-ends-query.md) | fixed | security 7, windows 4 |
-| [A running query of a table of windows fails if its cluster is stopped and moved](windows-move-fails-running-query.md) | **open** | new |
+| [A running query of a table of windows fails if its cluster is stopped and moved](windows-move-fails-running-query.md) | fixed | new |
 | [A query's name can give no table, or another one](windows-name-gives-another-table.md) | fixed | new |
 | [A named query that is submitted again on a stream that was made again is given the old stream's job](windows-name-gives-dropped-streams-job.md) | fixed | new |
 | [A query's name gives 404 while it is being used again](windows-name-unknown-while-reused.md) | fixed | windows 7 |

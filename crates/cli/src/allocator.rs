@@ -7,6 +7,7 @@
 mod tests;
 
 use std::ffi::c_long;
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -39,10 +40,12 @@ const OWN_BLOCKS_MAX: ByteSize = ByteSize::mib(4);
 const OWN_BLOCKS_SHARE: u64 = 128;
 const OWN_BLOCKS_THREADS_MIN: u32 = 16;
 
-/// From three quarters of the budget up to seven eighths, one part in this many is kept as large spare blocks. A smaller
-/// budget cannot afford enough of them for a chunk.
+/// From three quarters of the budget up to seven eighths, one part in this many is kept as large spare blocks,
 const SPARE_BLOCKS_SHARE: u64 = 32;
-const LEAST_BUDGET_FOR_SPARE_BLOCKS: ByteSize = ByteSize::gib(1);
+/// and at least this much, which is enough for a chunk.
+const SPARE_BLOCKS_MIN: ByteSize = ByteSize::mib(32);
+/// A smaller budget cannot afford that.
+const LEAST_BUDGET_FOR_SPARE_BLOCKS: ByteSize = ByteSize::mib(512);
 
 /// The allocator reads this before `main` begins, and never again.
 // Huge pages are off by default below `LEAST_BUDGET_FOR_HUGE_PAGES`, since they took an idle node to 109 MiB against 48
@@ -55,8 +58,12 @@ const HUGE_PAGES_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
 /// free memory, faulting a gigabyte back in takes seconds.
 const KEEP_FREED_MS: c_long = 60_000;
 
-/// Code that has run once stays resident, and there is 90 MB of that. A smaller budget needs the room for state.
+/// Code that has run once stays resident, and there is over 100 MB of that. A smaller budget needs the room for state.
 const LEAST_BUDGET_FOR_ALL_CODE: ByteSize = ByteSize::mib(512);
+
+/// The budgets that releasing code helps to keep. The code that is in use passes a smaller one however often it is released,
+/// and all the code is little beside a larger one.
+const BUDGETS_THAT_RELEASE_CODE: Range<ByteSize> = ByteSize::mib(96)..ByteSize::gib(2);
 
 /// Code pages are released once after this long, because most start-up code never runs again.
 const START_UP: Duration = Duration::from_secs(2);
@@ -88,7 +95,8 @@ pub fn share_one_heap_if_small(budget: ByteSize) {
 pub fn keep_within(budget: ByteSize) -> Result<()> {
     let resident = ResidentMemory::of_this_process()?;
     let near_bytes = budget.as_u64() / 4 * 3;
-    let (full_bytes, spare_blocks_bytes) = (budget.as_u64() / 8 * 7, (budget.as_u64() / SPARE_BLOCKS_SHARE) as usize);
+    let full_bytes = budget.as_u64() / 8 * 7;
+    let spare_blocks_bytes = (budget.as_u64() / SPARE_BLOCKS_SHARE).max(SPARE_BLOCKS_MIN.as_u64()) as usize;
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     if budget >= LEAST_BUDGET_FOR_RECENT_BLOCKS {
         recent_blocks::enable();
@@ -112,12 +120,14 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
                 hybrid_allocator::trim();
             }
             let has_started = starting_until.take_if(|until| *until < Instant::now()).is_some();
-            let lacks_room_for_code = is_near && budget < LEAST_BUDGET_FOR_ALL_CODE;
+            let may_release_code = is_near && BUDGETS_THAT_RELEASE_CODE.contains(&budget);
+            let lacks_room_for_code = may_release_code && budget < LEAST_BUDGET_FOR_ALL_CODE;
             if has_started || lacks_room_for_code {
                 machine::release_code_pages();
             }
-            if lacks_room_for_code {
-                release_code_above(full_bytes, &resident);
+            if may_release_code {
+                // The heap alone may fill the budget, so a larger node's code must give way too, once it is well over.
+                release_code_above(if lacks_room_for_code { full_bytes } else { budget.as_u64() / 8 * 9 }, &resident);
                 continue;
             }
             let period = Duration::from_millis(spare_bytes / GROWTH_BYTES_PER_MS);

@@ -31,6 +31,7 @@ use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::store_watch::SharedStoreCut;
 use crate::cluster::versions::is_outlived_build;
 use crate::cluster::wire::{PeerRequest, decode, encode};
 use crate::coordinator::{Subscription, other_build_event, recovery_event, started_event};
@@ -67,6 +68,7 @@ pub(crate) struct Followers {
     pub(crate) health: Arc<HealthMonitor>,
     pub(crate) exchange: Exchange,
     pub(crate) lifecycle: Lifecycle,
+    pub(crate) shared_store_cut: SharedStoreCut,
 }
 
 impl Followers {
@@ -221,7 +223,8 @@ impl Follower {
                     return last_event.ok_or_else(|| Failure::Permanent(why.clone()));
                 }
                 Some(_) => {
-                    return retry_transient(|| result::load(&self.node.records, &self.job, job_state.epoch)).await;
+                    let load = retry_transient(|| result::load(&self.node.records, &self.job, job_state.epoch));
+                    return self.node.shared_store_cut.guard(Box::pin(load)).await;
                 }
                 None => {}
             }
@@ -283,7 +286,8 @@ impl Follower {
 
     async fn send_started(&self, coordinator: NodeId) -> Result<(), Failure> {
         let name = self.node.membership.members().name_of(coordinator);
-        self.send(started_event(&self.node.loader, &self.job, name).await?).await;
+        let started = Box::pin(started_event(&self.node.loader, &self.job, name));
+        self.send(self.node.shared_store_cut.guard(started).await?).await;
         Ok(())
     }
 
@@ -295,7 +299,8 @@ impl Follower {
         let look_period = self.node.health.current().timeouts().suspect_recheck;
         loop {
             let Ok(update) = timeout(look_period, feed.next()).await else {
-                if self.failover.take_recheck(self.node.clock.now(), &self.node.health.current())
+                if !self.is_all_well()
+                    && self.failover.take_recheck(self.node.clock.now(), &self.node.health.current())
                     && let Some(stored) = self.node.records.job_state(self.job.id).await?
                 {
                     if self.failover.is_left_behind(self.node.clock.now(), &stored.value, &self.node.health.current()) {
@@ -335,12 +340,22 @@ impl Follower {
         }
     }
 
+    /// Whether a quiet feed needs no check: this node reaches the store, and the coordinator has a lease and answers. If that
+    /// has been deposed, its next write ends the feed. Most jobs of a busy cluster are quiet for seconds at a time.
+    fn is_all_well(&self) -> bool {
+        let Followers { records, membership, health, .. } = &self.node;
+        let health = health.current();
+        records.has_stored_within(health.timeouts().recheck)
+            && health.hears_all()
+            && membership.members().sorted_ids().binary_search(&self.failover.coordinator()).is_ok()
+    }
+
     /// Sends, from the shared store, the published windows that the client does not have yet.
     async fn send_windows(&mut self, published: &Published) -> Result<(), Failure> {
         let records = self.node.records.clone();
         let job = self.job.clone();
         let mut windows = pin!(windows_after(records.store(), &job, published, self.windows_sent));
-        while let Some(event) = windows.try_next().await? {
+        while let Some(event) = self.node.shared_store_cut.guard(windows.try_next()).await? {
             self.send(event).await;
             self.windows_sent += 1;
         }
