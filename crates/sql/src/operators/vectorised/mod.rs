@@ -7,7 +7,6 @@ mod blend;
 mod comparison;
 mod operand;
 mod strips;
-mod substring;
 #[cfg(test)]
 mod tests;
 
@@ -21,8 +20,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{ColumnarValue, Operator as Op};
 use datafusion::physical_expr::expressions::{
-    BinaryExpr, CaseExpr, CastExpr, Column, InListExpr, IsNotNullExpr, IsNullExpr, LikeExpr, Literal, NegativeExpr,
-    NotExpr,
+    BinaryExpr, CaseExpr, CastExpr, Column, InListExpr, IsNotNullExpr, IsNullExpr, Literal, NegativeExpr, NotExpr,
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use firstlight_storage::simd;
@@ -54,10 +52,6 @@ enum Kernel {
     Extreme {
         is_greatest: bool,
     },
-    Contains {
-        sought: String,
-        is_negated: bool,
-    },
     Floor,
     Ceil,
     RoundToEven,
@@ -88,10 +82,6 @@ impl Kernel {
                 (op, _) => is_comparison(op).then_some(Kernel::Compare(op)),
             };
         }
-        if let Some(like) = node.downcast_ref::<LikeExpr>().filter(|like| !like.case_insensitive()) {
-            let sought = substring::sought_by(like.pattern().downcast_ref::<Literal>()?.value().try_as_str()??)?;
-            return Some(Kernel::Contains { sought: sought.to_owned(), is_negated: like.negated() });
-        }
         if let Some(call) = node.downcast_ref::<ScalarFunctionExpr>() {
             return match (call.name(), call.args().len(), call.return_type()) {
                 ("floor", 1, DataType::Float64) => Some(Kernel::Floor),
@@ -112,9 +102,6 @@ impl Kernel {
     fn apply(&self, arguments: &[ColumnarValue], rows: usize) -> Option<ArrayRef> {
         match (self, arguments) {
             (Kernel::Compare(op), [left, right]) => Some(Arc::new(comparison::compare(left, *op, right)?)),
-            (Kernel::Contains { sought, is_negated }, [ColumnarValue::Array(texts), _]) => {
-                Some(Arc::new(substring::contains(texts.as_string_opt()?, sought, *is_negated)))
-            }
             (Kernel::Floor, [ColumnarValue::Array(doubles)]) => map_doubles(doubles, f64::floor),
             (Kernel::Ceil, [ColumnarValue::Array(doubles)]) => map_doubles(doubles, f64::ceil),
             (Kernel::RoundToEven, [ColumnarValue::Array(doubles)]) => map_doubles(doubles, f64::round_ties_even),

@@ -1,4 +1,4 @@
-use arrow::array::{Int64Array, StringArray};
+use arrow::array::Int64Array;
 use arrow::compute::cast;
 use arrow::datatypes::{Field, TimeUnit};
 use datafusion::common::DFSchema;
@@ -126,16 +126,5 @@ fn times_are_shifted_as_in_datafusion() {
                 }
             }
         }
-    }
-}
-
-#[test]
-fn text_is_not_found_across_the_end_of_a_row() {
-    let text = |row| String::from_iter((0..mix(9, row) % 5).map(|place| ["a", "é"][mix(place, row) as usize % 2]));
-    let texts = StringArray::from_iter((0..300).map(|row| (row % 11 > 0).then(|| text(row))));
-    let input = (pairs(&DataType::Utf8).0, RowBatch::new(vec![Arc::new(texts.slice(3, 290))], 290));
-    for pattern in ["%a%", "%aa%", "%éaé%", "%x%", "%%", "%", "%a_%", "%a%é%", "%a\\%"] {
-        assert!(assert_as_in_datafusion(&col("a").like(lit(pattern)), &input));
-        assert!(assert_as_in_datafusion(&col("a").not_like(lit(pattern)), &input));
     }
 }
