@@ -166,6 +166,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 451 [A cluster's first stream waited for cold brokers of one core](451-why-a-first-stream-was-slow.md)
 - 452 [What a drained record costs](452-what-a-drained-record-costs.md)
 - 453 [Halts and resumptions in the simulator](453-simulating-resumptions.md)
+- 550 [The soak alone, and a sample that keeps up](550-a-sample-that-keeps-up.md)
+- 551 [Halts, new partitions and restarts under faults](551-halts-growth-and-restarts-under-faults.md)
+- 552 [The drain again, and streams against their goals](552-streams-against-their-goals.md)
 
 ## Stores and operations
 
@@ -221,6 +224,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 441 [Binding once](441-binding-once.md)
 - 442 [Four slow queries](442-four-slow-queries.md)
 - 540 [The last retry, and the size of the front end](540-the-last-retry.md)
+- 541 [The slowest queries again, and where the SQL goals stand](541-the-slowest-queries-again.md)
 
 ## Tests and audits
 
