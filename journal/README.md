@@ -63,6 +63,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 420 [A large row group in an object store](420-large-row-groups-in-a-store.md)
 - 421 [Queries that we had not tuned](421-queries-that-we-had-not-tuned.md)
 - 422 [The data path against its goals](422-the-data-path-against-its-goals.md)
+- 520 [Unpacking at the speed of memory, with or without AVX-512](520-unpacking-at-the-speed-of-memory.md)
+- 521 [What a chunk, a refresh and a job cost](521-what-a-chunk-and-a-job-cost.md)
+- 522 [More queries that we had not tuned](522-more-queries-that-we-had-not-tuned.md)
+- 523 [The data path against its goals, again](523-the-data-path-against-its-goals-again.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
