@@ -209,5 +209,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/chaos/__main__.py` filled the nodes' disks and demanded that a job fail, even with `--cached`, where nothing spills. That step now needs `spills`, as `fill_nodes_disk` does. Every other run with hosts still makes it, and a cached run still fills the shared store. Awaiting a second reader.
 - `tests/faults/chaos`: the nemesis demanded progress only of the last 60 requests, during a fault and after it, and the porter looked only at their outputs. All three now also take every older request whose client still waits (`Record.watched`). That only adds demands. Awaiting a second reader.
 - `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Awaiting a second reader.
-- `tests/sql/test_forms.py` demanded that `UNPIVOT a ON k, x` be refused with advice. That now runs, and is compared with DuckDB. The same advice is demanded for two columns of values. The fuzzer's grammars gain four forms, and a fifth of the queries of `--joins`, `--windows`, `--clashes` and `--groups` are blocking. Awaiting a second reader.
-- `tests/sql/test_many_blocks.py::stored_parts` failed once, since the collector removed a folder while it was listed. It passes over such a folder, and the test demands the same. Awaiting a second reader.
+- `tests/sql/test_forms.py` demanded that `UNPIVOT a ON k, x` be refused with advice. That now runs, and is compared with DuckDB. The same advice is demanded for two columns of values. The fuzzer's grammars gain four forms, and a fifth of the queries of `--joins`, `--windows`, `--clashes` and `--groups` are blocking. Second reader, by reading: as strict, and the new form called for it. The fuzzer now checks estimates in a fifth fewer of those queries, and blocking plans in their place.
+- `tests/sql/test_many_blocks.py::stored_parts` failed once, since the collector removed a folder while it was listed. It passes over such a folder, and the test demands the same. Second reader, by reading: as strict. An empty listing would still fail the demand for one new part.
+- `a_selection_vector_picks_what_compressing_does` went with [its kernel](../520-unpacking-at-the-speed-of-memory.md). `selecting_appends_the_marked_values_in_order` tests the new one on four sizes of value, with and without each set of vector instructions. The other tests of those kernels, of the allocator and in `tests/sql/test_packed_columns.py` gain cases. Second reader, by reading: stricter.

@@ -13,3 +13,5 @@
 **Fix.** The binder writes such a join with `ON`, once it has spelled out each `*`.
 
 **Cost.** None. Only joins that were refused are changed.
+
+**What is left.** A third `NATURAL JOIN` on one column gets the same error. The manual lists it among the refused forms.
