@@ -13,6 +13,13 @@
 The crate went from about 290 s to 80 s. Those are single runs on a busy machine, and the second had incremental compilation's smaller
 codegen units, so the walk's gain was not measured by itself. `make quick` turns that mode on.
 
+The goal is a binary within 90 s of a small change to any crate. It was measured on the engine of `090a2f66`, on 32 quiet cores, after a first `make quick` of 377 s.
+Each change added one public function to the crate's root. A change to a widely used type, or to an inlined function, compiles more again, and was not measured.
+
+| `model`, twice | `sql` | `storage` | `compute` | `node` | `protocol` | `server` | `cli` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 55 and 70 s | 63 | 55 | 49 | 46 | 45 | 22 | 6 |
+
 A wrong guess: that several checkouts could share incremental caches by hard links. Links then failed with undefined symbols, which stopped once
 the ThinLTO files were no longer shared. Built dependencies can be shared so. Compiling `node`, `server`, `cli` and `sql` at `opt-level=1` without LTO
 took our crates from 30 CPU-minutes to 13, the latter on a somewhat smaller tree.
@@ -33,7 +40,7 @@ symbolic link the bundle differs, and the lint fails only in a clean checkout.
 
 ## Three full runs
 
-All were on 32 cores from a clean checkout, with other builds beside them, and none passed whole. So the goal of two passes within 30 minutes is not met.
+All were on 32 cores from a clean checkout, with other builds beside them, and none passed whole. [Entry 460](460-what-the-tests-waited-for.md) has the runs that met the goal.
 
 | Commit | Took | What failed |
 | --- | --- | --- |

@@ -21,8 +21,9 @@ Its recorded tests took 14,400 s for 10,900 CPU-s, and some honesty gates 68 s f
 | --- | --- | --- | --- | --- |
 | `4d997158`, beside other builds, with stale durations | 8:00 | 13:08 | 9:29 | 30:39 |
 | `aeb72b9f`, alone | 6:41 | 11:37 | 7:55 | 26:17 |
+| `090a2f66`, the same code, in CI | | | | 27:00 |
 
-So it has passed twice running, but only once within 30 minutes.
+So it has passed three times running, and the last two within 30 minutes.
 
 ## Races
 
