@@ -46,6 +46,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 400 [What a lost tenth of the machines made openings wait for](400-what-a-lost-tenth-waited-for.md)
 - 401 [Shorter wide rounds](401-shorter-wide-rounds.md)
 - 402 [The last run on 400 machines](402-the-last-run-on-400-machines.md)
+- 500 [What saturated nodes cost an opening](500-what-saturated-nodes-cost.md)
+- 501 [Heavy jobs on hundreds of nodes](501-heavy-jobs-on-hundreds-of-nodes.md)
+- 502 [Openings on 400 machines again](502-openings-on-400-machines-again.md)
 - 310 [Asking less of etcd, and less still when it is slow](310-asking-less-of-etcd.md)
 - 311 [Windows waited at their own node's gate](311-why-windows-were-late.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
@@ -54,6 +57,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 381 [Two full runs of the tests](381-two-full-runs-of-the-tests.md)
 - 460 [What the tests waited for, and where they raced](460-what-the-tests-waited-for.md)
 - 470 [One build on a quiet machine](470-one-build-on-a-quiet-machine.md)
+- 530 [Five nodes on two cores](530-five-nodes-on-two-cores.md)
 - 340 [Shared scans, with no common order](340-shared-scans.md)
 - 341 [Sixteen-bit codes, and what a job and a chunk cost](341-codes-and-tiles.md)
 - 420 [A large row group in an object store](420-large-row-groups-in-a-store.md)
@@ -63,6 +67,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
 - 410 [Refusing by cost](410-refusing-by-cost.md)
+- 510 [What 80 analysts on four cores waited for](510-what-80-analysts-waited-for.md)
+- 511 [The first seconds of an overload](511-the-first-seconds-of-an-overload.md)
 
 ## SQL, state and programs
 
@@ -160,6 +166,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 451 [A cluster's first stream waited for cold brokers of one core](451-why-a-first-stream-was-slow.md)
 - 452 [What a drained record costs](452-what-a-drained-record-costs.md)
 - 453 [Halts and resumptions in the simulator](453-simulating-resumptions.md)
+- 550 [The soak alone, and a sample that keeps up](550-a-sample-that-keeps-up.md)
+- 551 [Halts, new partitions and restarts under faults](551-halts-growth-and-restarts-under-faults.md)
 
 ## Stores and operations
 
@@ -214,6 +222,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 440 [One planner](440-one-planner.md)
 - 441 [Binding once](441-binding-once.md)
 - 442 [Four slow queries](442-four-slow-queries.md)
+- 540 [The last retry, and the size of the front end](540-the-last-retry.md)
+- 541 [The slowest queries again, and where the SQL goals stand](541-the-slowest-queries-again.md)
 
 ## Tests and audits
 
