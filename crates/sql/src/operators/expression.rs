@@ -1,33 +1,30 @@
 //! DataFusion's physical expressions, adapted to fail on overflow, respect the memory budget and exploit dictionaries.
 //!
 //! Invariant: dictionary encoding changes an expression's speed, never its value. DataFusion plans for plain columns,
-//! so every use of a column that [`may_be_dictionary`] is wrapped in an [`OfOneColumn`].
+//! so every use of a column that may be a dictionary is wrapped in an [`OfOneColumn`].
 
-use std::fmt;
-use std::hash::{Hash, Hasher};
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, PrimitiveArray, RecordBatch, new_null_array,
-};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::concat;
-use arrow::datatypes::{ArrowDictionaryKeyType, ArrowNativeType, DataType, FieldRef, Int32Type, Schema, UInt16Type};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, UInt16Type};
 use datafusion::common::cast::as_boolean_array;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{ColumnarValue, Expr, Operator as Op};
-use datafusion::physical_expr::expressions::{BinaryExpr, Column};
+use datafusion::logical_expr::{Expr, Operator as Op};
+use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
-use firstlight_storage::simd;
-use firstlight_storage::tables::gather_bits;
 
-use super::batch::{RowBatch, decode, may_be_dictionary};
+use super::batch::RowBatch;
 use super::metered::meter;
-use super::sizes::{reserve, scalar_bytes, spend, take};
+use super::narrow_range;
+use super::of_one_column::{OfOneColumn, column_of, expand_dictionary};
+use super::sizes::{reserve, spend};
+use super::time_grain::TimeGrain;
 use super::vectorised::vectorise;
 use crate::semantics::{CONFIG, unguarded};
 
@@ -35,7 +32,12 @@ type Physical = Arc<dyn PhysicalExpr>;
 
 /// A compiled scalar expression.
 #[derive(Clone, Debug)]
-pub(crate) struct Expression(Physical);
+pub(crate) struct Expression {
+    root: Physical,
+    grains: Arc<[TimeGrain]>,
+    /// The columns that are worth a dictionary if their [range is narrow](narrow_range).
+    ranged: Arc<[usize]>,
+}
 
 impl Expression {
     pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Expression> {
@@ -46,7 +48,8 @@ impl Expression {
             Ok(Transformed::yes(vectorise(checked.map_or(node, |binary| Arc::new(binary)), schema.as_arrow())))
         })?;
         let metered = checked.data.transform_up(|node| meter(node).map(Transformed::yes))?;
-        Ok(Expression(metered.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data))
+        let root = metered.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data;
+        Ok(Expression { root, grains: TimeGrain::all_in(expr, schema), ranged: narrow_range::columns_in(expr, schema) })
     }
 
     /// Compiles the expression just as DataFusion would, without our adaptations.
@@ -58,23 +61,34 @@ impl Expression {
 
     /// Sets `live` for each column that the expression reads.
     pub(crate) fn mark_inputs(&self, live: &mut [bool]) {
-        collect_columns(&self.0).iter().for_each(|column| live[column.index()] = true);
+        collect_columns(&self.root).iter().for_each(|column| live[column.index()] = true);
     }
 
     /// Evaluates the expression for each row. The result may be a dictionary, whose entries need not be distinct.
     pub(crate) fn evaluate(&self, rows: &RowBatch) -> Result<ArrayRef> {
-        spend(|| rows.count * nodes_in(&self.0))?;
+        spend(|| rows.count * nodes_in(&self.root))?;
         // Reserving nothing still checks for cancellation.
         reserve(0)?;
-        match self.0.downcast_ref::<OfOneColumn>() {
+        match self.root.downcast_ref::<OfOneColumn>() {
             Some(root) => root.encoded(&rows.batch()?),
-            None => column_of(self.0.evaluate(&rows.batch()?)?, rows.count),
+            None => column_of(self.root.evaluate(&rows.batch()?)?, rows.count),
         }
+    }
+
+    /// Rows for which the expression has the same values, with more of their columns as dictionaries.
+    pub(super) fn coarsened<'a>(&self, rows: &'a RowBatch) -> Cow<'a, RowBatch> {
+        let times = self.grains.iter().map(|grain| (grain.column, grain.encode(&rows.columns[grain.column])));
+        let integers = self.ranged.iter().map(|&column| (column, narrow_range::encode(&rows.columns[column])));
+        let mut coarsened = Cow::Borrowed(rows);
+        for (column, encoded) in times.chain(integers) {
+            encoded.into_iter().for_each(|encoded| coarsened.to_mut().columns[column] = encoded);
+        }
+        coarsened
     }
 
     /// Evaluates a predicate for each row.
     pub(crate) fn test(&self, rows: &RowBatch) -> Result<BooleanArray> {
-        let value = self.evaluate(rows)?;
+        let value = self.evaluate(&self.coarsened(rows))?;
         let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), expand_dictionary)?;
         match value.data_type() {
             DataType::Null => Ok(BooleanArray::new_null(rows.count)),
@@ -108,137 +122,5 @@ fn nodes_in(expr: &Physical) -> usize {
     match expr.downcast_ref::<OfOneColumn>() {
         Some(wrapped) => nodes_in(&wrapped.function),
         None => 1 + expr.children().into_iter().map(nodes_in).sum::<usize>(),
-    }
-}
-
-fn column_of(value: ColumnarValue, rows: usize) -> Result<ArrayRef> {
-    if let ColumnarValue::Scalar(constant) = &value {
-        reserve(scalar_bytes(constant) * rows)?;
-    }
-    value.into_array(rows)
-}
-
-/// A function of one column, evaluated once for each dictionary entry instead of once for each row.
-#[derive(Debug, Eq)]
-struct OfOneColumn {
-    column: Physical,
-    /// The function, rewritten to read its input as column 0.
-    function: Physical,
-    field: FieldRef,
-}
-
-impl OfOneColumn {
-    fn wrap(node: Physical, schema: &Schema) -> Result<Transformed<Physical>> {
-        let columns = Vec::from_iter(collect_columns(&node));
-        let [column] = &columns[..] else { return Ok(Transformed::no(node)) };
-        if !may_be_dictionary(schema.field(column.index()).data_type()) {
-            return Ok(Transformed::no(node));
-        }
-        let field = node.return_field(schema)?;
-        let function = node.transform_up(|node| {
-            Ok(if node.is::<Column>() { Transformed::yes(Arc::new(Column::new("", 0))) } else { Transformed::no(node) })
-        })?;
-        let wrapped = OfOneColumn { column: Arc::new(column.clone()), function: function.data, field };
-        Ok(Transformed::new(Arc::new(wrapped), true, TreeNodeRecursion::Jump))
-    }
-
-    /// Evaluates the function, leaving the result dictionary-encoded where possible.
-    fn encoded(&self, batch: &RecordBatch) -> Result<ArrayRef> {
-        let values = self.column.evaluate(batch)?.into_array(batch.num_rows())?;
-        if self.function.is::<Column>() {
-            return Ok(values);
-        }
-        let results = values.as_dictionary_opt::<UInt16Type>().and_then(|dictionary| self.via_dictionary(dictionary));
-        let results = results.or_else(|| self.via_dictionary(values.as_dictionary_opt::<Int32Type>()?));
-        results.map_or_else(|| self.apply(decode(&values)?), Ok)
-    }
-
-    /// Evaluates the function on a dictionary's entries.
-    ///
-    /// Returns `None`, so that the caller evaluates it row by row, if that would be no slower or if any entry fails. An
-    /// entry that no row uses must not fail the query, in a cast for instance.
-    fn via_dictionary<K: ArrowDictionaryKeyType>(&self, dictionary: &DictionaryArray<K>) -> Option<ArrayRef> {
-        let (codes, entries) = (dictionary.keys(), dictionary.values());
-        if entries.len() >= dictionary.len() {
-            return None;
-        }
-        let results = match codes.nulls().filter(|nulls| nulls.null_count() > 0) {
-            None => dictionary.with_values(self.apply(entries.clone()).ok()?),
-            // A function of NULL need not be NULL, so NULL gets an entry of its own.
-            Some(nulls) => {
-                let results = self.apply(concat(&[entries, &new_null_array(entries.data_type(), 1)]).ok()?).ok()?;
-                if results.is_null(entries.len()) {
-                    dictionary.with_values(results.slice(0, entries.len()))
-                } else {
-                    let (mut codes, null) = (codes.values().to_vec(), K::Native::from_usize(entries.len())?);
-                    simd::fill_where(&mut codes, nulls.inner(), false, null);
-                    DictionaryArray::try_new(PrimitiveArray::new(codes.into(), None), results).ok()?
-                }
-            }
-        };
-        // Keep the encoding only for the types that `RowBatch` allows to be dictionaries.
-        match results.values().data_type() {
-            DataType::Utf8 => Some(Arc::new(results)),
-            other if other.is_primitive() && K::DATA_TYPE == DataType::UInt16 => Some(Arc::new(results)),
-            _ => expand_dictionary(&results).ok(),
-        }
-    }
-
-    fn apply(&self, values: ArrayRef) -> Result<ArrayRef> {
-        let count = values.len();
-        column_of(self.function.evaluate(&RowBatch::new(vec![values], count).batch()?)?, count)
-    }
-}
-
-/// Decodes a dictionary. Booleans have a fast path, since this is the inner loop of most filters.
-pub(super) fn expand_dictionary<K: ArrowDictionaryKeyType>(dictionary: &DictionaryArray<K>) -> Result<ArrayRef> {
-    let Some(outcomes) = dictionary.values().as_boolean_opt() else {
-        return Ok(take(dictionary.values(), dictionary.keys())?);
-    };
-    let codes = dictionary.keys().values();
-    let nulls = outcomes.nulls().filter(|nulls| nulls.null_count() > 0);
-    let nulls = nulls.map(|nulls| NullBuffer::new(gather_bits(nulls.inner(), codes)));
-    let nulls = NullBuffer::union(nulls.as_ref(), dictionary.keys().nulls());
-    Ok(Arc::new(BooleanArray::new(gather_bits(outcomes.values(), codes), nulls)))
-}
-
-impl PhysicalExpr for OfOneColumn {
-    fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
-        Ok(ColumnarValue::Array(decode(&self.encoded(batch)?)?))
-    }
-
-    fn return_field(&self, _input: &Schema) -> Result<FieldRef> {
-        Ok(self.field.clone())
-    }
-
-    fn children(&self) -> Vec<&Physical> {
-        vec![&self.column]
-    }
-
-    fn with_new_children(self: Arc<Self>, children: Vec<Physical>) -> Result<Physical> {
-        let (function, field) = (self.function.clone(), self.field.clone());
-        Ok(Arc::new(OfOneColumn { column: children[0].clone(), function, field }))
-    }
-
-    fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.function.fmt_sql(f)
-    }
-}
-
-impl fmt::Display for OfOneColumn {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} of {}", self.function, self.column)
-    }
-}
-
-impl PartialEq for OfOneColumn {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.column, &self.function) == (&other.column, &other.function)
-    }
-}
-
-impl Hash for OfOneColumn {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.column, &self.function).hash(state);
     }
 }
