@@ -14,6 +14,8 @@ We set the traces of [entry 300's run](300-no-slow-node-sets-the-wait.md) beside
 
 ## The changes
 
+**Their effect on 400 machines is not known:** [the run that was to time them](502-openings-on-400-machines-again.md) failed.
+
 | Change | Why | By itself |
 | --- | --- | --- |
 | A level's lanes form 64 or 128 bundles on 400 nodes. | Three copies of each lane were cached already. Lining them up costs a quarter more cache for the top levels, and all copies are then in use, so a racer finds its columns decoded. | By count, the widest round has 128 mappers instead of 280 to 360. |

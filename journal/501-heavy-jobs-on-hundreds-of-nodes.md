@@ -3,7 +3,7 @@
 ## The problem
 
 In [entry 402](402-the-last-run-on-400-machines.md), heavy jobs took a median of 47 s, against 36 s before. One had no refresh for 40 s, with no fault. The causes below come from the jobs' events and the nodes' logs.
-[Entry 502](502-openings-on-400-machines-again.md) times the three changes together. None was timed alone.
+**None of the three changes has been timed:** [the run that was to do so](502-openings-on-400-machines-again.md) failed.
 
 ## Too many cuts
 

@@ -48,7 +48,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 402 [The last run on 400 machines](402-the-last-run-on-400-machines.md)
 - 500 [What saturated nodes cost an opening](500-what-saturated-nodes-cost.md)
 - 501 [Heavy jobs on hundreds of nodes](501-heavy-jobs-on-hundreds-of-nodes.md)
-- 502 [Openings on 400 machines again](502-openings-on-400-machines-again.md)
+- 502 [A run on 400 machines that was lost](502-openings-on-400-machines-again.md)
 - 310 [Asking less of etcd, and less still when it is slow](310-asking-less-of-etcd.md)
 - 311 [Windows waited at their own node's gate](311-why-windows-were-late.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
