@@ -21,3 +21,19 @@ The six planned parts stand as in [422](422-the-data-path-against-its-goals.md),
 
 The scans' main query reads about 5 bytes a row. A core here streams 38 GB a second, so that is 0.13 ns. The query takes about 2.2, of which unpacking is 0.4.
 The rest is mostly paid for each chunk of 120,000 rows, and for each job. Larger chunks would spread it, but would coarsen scheduling and cuts. A cold read cannot fall below its zstd, which is half of it.
+
+## Against the release, in turn
+
+CPU seconds, as the median and range of three, with AVX-512, at a load of about 90. Both builds were incremental, and the new one has other changes too.
+
+| | `090a2f66` | New |
+| --- | --- | --- |
+| 80 queries on the scans | 12.2 (11.9 to 13.6) | **12.6** (12.0 to 12.9) |
+| `top_customers` | 1.64 (1.44 to 1.66) | **1.68** (1.52 to 2.15) |
+| `customers_by_depot` | 1.88 (1.77 to 2.00) | 1.81 (1.57 to 4.03) |
+| 80 queries on the orders | 5.5 (5.2 to 5.7) | 4.9 (4.5 to 4.9) |
+| 80 on the scans, to a usable estimate | 1.53 (1.50 to 1.55) | 1.31 (1.27 to 1.37) |
+| Four main queries on the scans | 0.73 (0.68 to 0.81) | 0.60 (0.58 to 0.68) |
+| Ten on the orders | 1.08 (1.02 to 1.14) | 0.94 (0.89 to 1.00) |
+
+An earlier series, with only 520 and the changes to refreshes, had the first row fall from 15.0 to 13.5.
