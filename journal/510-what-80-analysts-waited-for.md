@@ -28,3 +28,8 @@ Sixteen nodes on **three** cores, for 45 s, with other work keeping the machine'
 Planning all answers for 5 s would gain about a second more, but every heavy job would pay for more refreshes on an idle cluster too.
 
 One check at a time was not enough on two cores, where clients still got 503.
+**On two cores the chosen build still fails**, in both of two runs. etcd then gets a seventh of a core, and the rush's submits miss its deadline.
+On the test's own four cores, which other work shared, the test passed both times that it ran.
+
+Eight runs of 55 s then filled a machine of 32 cores, four each. No client met an error, and the slowest first estimates took 7.8 to 10.5 s.
+The longest refreshes took 6.9, 7.1, 7.4, 7.9, 8.1, 8.2, 8.3 and **9.2 s**. Six runs side by side had earlier taken 9.0 to 13.0. So the margin is better, but not wide, and those last gaps were not traced.
