@@ -48,7 +48,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 402 [The last run on 400 machines](402-the-last-run-on-400-machines.md)
 - 500 [What saturated nodes cost an opening](500-what-saturated-nodes-cost.md)
 - 501 [Heavy jobs on hundreds of nodes](501-heavy-jobs-on-hundreds-of-nodes.md)
-- 502 [Openings on 400 machines again](502-openings-on-400-machines-again.md)
+- 502 [A run on 400 machines that was lost](502-openings-on-400-machines-again.md)
 - 310 [Asking less of etcd, and less still when it is slow](310-asking-less-of-etcd.md)
 - 311 [Windows waited at their own node's gate](311-why-windows-were-late.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
@@ -63,6 +63,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 420 [A large row group in an object store](420-large-row-groups-in-a-store.md)
 - 421 [Queries that we had not tuned](421-queries-that-we-had-not-tuned.md)
 - 422 [The data path against its goals](422-the-data-path-against-its-goals.md)
+- 520 [Unpacking at the speed of memory, with or without AVX-512](520-unpacking-at-the-speed-of-memory.md)
+- 521 [What a chunk, a refresh and a job cost](521-what-a-chunk-and-a-job-cost.md)
+- 522 [More queries that we had not tuned](522-more-queries-that-we-had-not-tuned.md)
+- 523 [The data path against its goals, again](523-the-data-path-against-its-goals-again.md)
 - 220 [Scheduling by how long clients have waited](220-how-long-clients-have-waited.md)
 - 320 [Cuts that can be answered in time](320-cuts-that-can-be-answered-in-time.md)
 - 321 [Refusing before the collapse](321-refusing-before-the-collapse.md)
@@ -168,6 +172,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 453 [Halts and resumptions in the simulator](453-simulating-resumptions.md)
 - 550 [The soak alone, and a sample that keeps up](550-a-sample-that-keeps-up.md)
 - 551 [Halts, new partitions and restarts under faults](551-halts-growth-and-restarts-under-faults.md)
+- 552 [The drain again, and streams against their goals](552-streams-against-their-goals.md)
 
 ## Stores and operations
 

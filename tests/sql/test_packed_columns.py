@@ -32,6 +32,8 @@ CONDITIONS = [
     "coalesce(channel, 'none') = 'none'",
     "km > 12 AND km <= 150",
     "bay IS NULL AND kg * 10 < km",
+    "channel >= 'app' AND channel <> 'web'",
+    "channel > '12' AND channel <= 'app'",
 ]
 
 AGGREGATES = """
@@ -79,20 +81,41 @@ def test_a_block_of_several_batches_is_filtered_while_packed(firstlight, tmp_pat
 def test_functions_of_times_and_narrow_decimals_agree_with_duckdb(firstlight, tmp_path, zone):
     """The times span a change of the clock by half an hour, and each minute has enough rows to be evaluated once."""
     rows = """SELECT TIMESTAMP '2026-10-03 09:00:00' + to_seconds(3 * i) AS seen, seen AT TIME ZONE 'UTC' AS instant,
-        seen + to_seconds(i % 3 - 1) AS due, if(i % 13 = 0, NULL, (i * 79 % 2003 / 20 - 50)::DECIMAL(12, 2)) AS price
+        seen + to_seconds(i % 3 - 1) AS due, if(i % 13 = 0, NULL, (i * 79 % 2003 / 20 - 50)::DECIMAL(12, 2)) AS price,
+        nullif(i % 128 * 2 - 128, 6)::TINYINT AS tiny, DATE '1969-01-01' + (i % 999)::INT AS born
         FROM range(30000) AS numbers(i)"""
     table = Table(tmp_path / "t.parquet")
     pq.write_table(duckdb.sql(rows).to_arrow_table(), table.path, use_dictionary=False)
     oracle = Oracle({"t": table})
     oracle.db.execute(f"SET TimeZone = '{zone}'")
     keys = ["epoch(date_trunc('day', {0}))", "hour({0}) * 60 + minute({0})", "{0}::DATE", "hour({0}) + second({0})"]
+    keys += [f"strftime({{0}}, '{fields}')" for fields in ("%A %-d", "%H", "%H:%M", "%S")]
     keys = [key.format(column) for key in keys for column in ("seen", "instant")]
+    keys += ["month(born)", "CASE WHEN tiny < -3 THEN 'low' WHEN tiny IS NULL THEN 'none' END", "abs(tiny + 129)"]
+    # No row has the 1 that would fail.
+    keys += ["(CASE WHEN tiny = 1 THEN 'x' ELSE '7' END)::INT"]
     with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory=column_cache.ROOMY) as cluster:
         cluster.add_table("t", table.path)
         for key in [*keys, "time_bucket(INTERVAL 90 MINUTE, seen)", "time_bucket(INTERVAL 90 SECOND, seen)"]:
             sql = f"""SELECT {key} AS k, sum(price * 1.1) AS paid, min(price) AS least,
-                count(*) FILTER (WHERE seen >= due) AS late FROM t GROUP BY 1"""
+                count(*) FILTER (WHERE seen >= due) AS late, sum(date_diff('minute', seen, due)) AS minutes
+                FROM t WHERE minute(instant) <> hour(due) OR second(due) = 7 GROUP BY 1"""
             assert oracle.compute(sql).difference(final(cluster.api.run(sql, time_zone=zone))["rows"]) is None, key
+
+
+def test_rows_that_lose_on_a_leading_key_and_rolled_up_codes_change_no_answer(firstlight, table, tmp_path):
+    """The leading keys have NULLs and many ties. The sample has blocks retire some rows, which must beat no other."""
+    calls = """count(*) AS n, arg_max(channel, km) AS furthest, arg_min(price, seen) FILTER (WHERE bay > 2) AS earliest,
+        first(id ORDER BY kg DESC NULLS FIRST, id) AS a, last(id ORDER BY kg DESC NULLS FIRST, km) AS b,
+        first(id ORDER BY price, id DESC) AS c, last(id ORDER BY bay NULLS FIRST, km) AS d,
+        last(id ORDER BY kg, id) AS e, first(id ORDER BY price DESC, id) AS f, sum(price * bay) AS paid"""
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory=column_cache.ROOMY) as cluster:
+        cluster.add_table("t", table.path, sample="1/4")
+        cluster.run("table", "wait", "t")
+        oracle = Oracle({"t": table})
+        for keys in ["channel, bay", "ROLLUP (channel, bay)", "CUBE (bay, channel)"]:
+            sql = f"SELECT channel, bay, grouping(channel, bay) AS level, {calls} FROM t GROUP BY {keys}"
+            assert oracle.compute(sql).difference(final(cluster.api.run(sql))["rows"]) is None, keys
 
 
 def test_a_small_node_keeps_columns_on_its_disk_through_a_restart_and_decodes_damaged_ones_again(

@@ -1,6 +1,6 @@
 //! Evaluates a function such as `date_trunc('day', t)` once for each day that a batch spans, and not for each row.
 //!
-//! Invariant: the expression reads its column only through functions that are known by name to give the same for all the
+//! Invariant: the expression reads a column only through functions that are known by name to give the same for all the
 //! times in one *grain*: a minute, an hour or a day of UTC. So the column may be rounded down to that, and is a dictionary.
 
 use std::sync::Arc;
@@ -9,13 +9,12 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt16Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use firstlight_storage::simd;
 use firstlight_storage::tables::dictionary_of;
 
-use super::RowBatch;
-use super::monotone::{DAY_S, HOUR_S, ticks_of};
+use super::ticks::{DAY_S, HOUR_S, ticks_of};
 
 const MINUTE_S: i64 = 60;
 
@@ -25,18 +24,29 @@ const EARLIEST_S: i64 = 3652 * DAY_S;
 /// Within so many ticks, a division in floating point cannot err by half a tick.
 const SPAN_MAX: i64 = 1 << 49;
 
+/// Each column takes a walk over the expression.
+const COLUMNS_MAX: usize = 8;
+
 /// A column of times, and how finely an expression tells them apart.
+#[derive(Debug)]
 pub(super) struct TimeGrain {
-    column: usize,
+    pub column: usize,
     ticks: i64,
     earliest: i64,
 }
 
 impl TimeGrain {
-    pub(super) fn of(expr: &Expr, schema: &DFSchema) -> Option<TimeGrain> {
-        let [column] = Vec::from_iter(expr.column_refs())[..] else { return None };
-        let column = schema.maybe_index_of_column(column)?;
+    /// The grain of each column that has one in `expr`.
+    pub(super) fn all_in(expr: &Expr, schema: &DFSchema) -> Arc<[TimeGrain]> {
+        let columns = Some(expr.column_refs()).filter(|columns| columns.len() <= COLUMNS_MAX);
+        columns.into_iter().flatten().filter_map(|name| TimeGrain::of(name, expr, schema)).collect()
+    }
+
+    fn of(name: &Column, expr: &Expr, schema: &DFSchema) -> Option<TimeGrain> {
+        let column = schema.maybe_index_of_column(name)?;
         let (per_second, _) = ticks_of(schema.field(column).data_type()).filter(|&(_, seconds)| seconds == 1)?;
+        // Two spellings may name one column.
+        let is_own = |other: &Column| schema.maybe_index_of_column(other).is_none_or(|other| other == column);
         let mut grain_s = DAY_S;
         let visit = expr.apply(|node| {
             Ok(match grain_of(node, schema) {
@@ -44,7 +54,7 @@ impl TimeGrain {
                     grain_s = grain_s.min(seconds);
                     TreeNodeRecursion::Jump
                 }
-                None if matches!(node, Expr::Column(_)) || node.is_volatile_node() => TreeNodeRecursion::Stop,
+                None if node.try_as_col().is_some_and(is_own) || node.is_volatile_node() => TreeNodeRecursion::Stop,
                 None => TreeNodeRecursion::Continue,
             })
         });
@@ -52,14 +62,8 @@ impl TimeGrain {
         (visit.ok()? != TreeNodeRecursion::Stop).then_some(grain)
     }
 
-    /// The same rows with the column rounded down, unless its grains are too many to be worth a dictionary.
-    pub(super) fn round(&self, rows: &RowBatch) -> Option<RowBatch> {
-        let mut rounded = rows.clone();
-        rounded.columns[self.column] = self.encode(&rows.columns[self.column])?;
-        Some(rounded)
-    }
-
-    fn encode(&self, times: &ArrayRef) -> Option<ArrayRef> {
+    /// The times rounded down, unless their grains are too many to be worth a dictionary.
+    pub(super) fn encode(&self, times: &ArrayRef) -> Option<ArrayRef> {
         ticks_of(times.data_type())?;
         let ticks = cast(times, &DataType::Int64).ok()?;
         let ticks = ticks.as_primitive::<Int64Type>().values();
@@ -92,6 +96,11 @@ fn grain_of(node: &Expr, schema: &DFSchema) -> Option<i64> {
             ("date_bin" | "time_bucket", [Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(width)), _), time]) => {
                 (time, [DAY_S, HOUR_S, MINUTE_S].into_iter().find(|it| width.nanoseconds % (it * 1_000_000_000) == 0)?)
             }
+            ("strftime", [time, Expr::Literal(format, _)]) => {
+                // An instant is written in the query's time zone.
+                let is_local = matches!(time.get_type(schema), Ok(DataType::Timestamp(_, None)));
+                (time, grain_of_format(format.try_as_str()??)?.min(if is_local { DAY_S } else { MINUTE_S }))
+            }
             (name, [time]) if name.starts_with("cast_to_") && is_date() => (time, DAY_S),
             _ => return None,
         },
@@ -104,6 +113,15 @@ fn grain_of(node: &Expr, schema: &DFSchema) -> Option<i64> {
         }
         _ => None,
     }
+}
+
+fn grain_of_format(format: &str) -> Option<i64> {
+    format.split('%').skip(1).try_fold(DAY_S, |grain_s, field| match field.trim_start_matches('-').chars().next()? {
+        'Y' | 'y' | 'm' | 'b' | 'B' | 'd' | 'j' | 'a' | 'A' | 'u' | 'w' | 'G' | 'V' | 'U' | 'W' => Some(grain_s),
+        'H' | 'I' | 'p' => Some(grain_s.min(HOUR_S)),
+        'M' => Some(MINUTE_S),
+        _ => None,
+    })
 }
 
 fn grain_of_unit(unit: &str) -> Option<i64> {
