@@ -46,4 +46,16 @@ Sampling the smaller table of Q72 instead was not built: every estimate would th
 | TPC-H and TPC-DS in at most 1.2 times DuckDB's time | **Met:** 0.92 to 1.01, and 0.84 to 0.87, in [three runs](../docs/performance.md#joins-and-windows) |
 | No query over 4 times | **Met** in those runs, narrowly: TPC-H Q3 took 3.8 times once, and TPC-DS Q57 3.5. That is on six cores of a busy machine. Q72 still takes 4.1 to 5.2 times the CPU, so a quiet one may show a miss. |
 | Windows in at most 1.5 times its CPU | **Met:** 0.64 to 0.70, and 0.9 at worst |
-| 100,000 fresh random queries with no difference | Not yet shown. |
+| 100,000 fresh random queries with no difference | **Missed by four,** of two kinds. See below. |
+
+## The random queries
+
+104,000 ran, in all ten modes, from seed 5,400,000. The last 75,000 were on `615fb57b`, and the others on a merge shortly before it, with the same planner. 103,261 agreed with DuckDB, and it had no answer to 454.
+281 were refused, all for an overflow of 64-bit integers. Four differed:
+
+| Seeds | Difference | Why it stays |
+| --- | --- | --- |
+| 5400183 and 5400273, `--cached` | `least` and `greatest` give `0.0` for `-0.0`, so a division by them has the other infinity | The guide already lists that. |
+| 5400170 and 5400469, `--unions` | In a union of a `FLOAT`, a decimal and then a `DOUBLE`, the decimal is rounded to a `FLOAT` first. DuckDB widens all the branches at once. | It is PostgreSQL's documented rule, DuckDB's if the first two are a subquery, and the release's. Changing it would need a third edition. The guide now lists it. |
+
+The fuzzer was not taught to excuse either.
