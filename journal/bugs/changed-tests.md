@@ -206,15 +206,10 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `every_pair_compares_as_in_arrow` went with its kernel, and `crates/sql/src/operators/vectorised/tests.rs` tests [the new one](../421-queries-that-we-had-not-tuned.md). Second reader, by reading: stricter. It has the same sliced columns and extremes, and adds equality, constants and decimals. It lacks 2³², but the least integer also differs from zero only in its upper half.
 - `a_chunk_of_few_rows_does_not_read_all_of_a_large_dictionary` takes every row by its number, since `Column::all` is gone. `any_rows_of_any_type_come_back_bit_for_bit` and `tests/sql/test_packed_columns.py` only gain cases. Second reader, by reading: as strict, and stricter.
 - `tests/sql/test_sql.py::test_now_is_one_moment_for_the_whole_job` failed once on an overloaded machine. It let `now()` be 1 ms early, but the cluster's clock is early by the delay of a peer's reply, by design. It allows that reply's timeout of 300 ms, and waits as long between its two jobs. That bound is looser; the demands of one moment for a job, and a later one for the next, are the same. Second reader, by reading: the old bound demanded more than the manual promises. The new one is looser, and still fails a time that is reused from the job before.
-- `tests/faults/chaos/__main__.py` filled the nodes' disks and demanded that a job fail, even with `--cached`, where nothing spills. That step now needs `spills`, as `fill_nodes_disk` does. Every other run with hosts still makes it, and a cached run still fills the shared store. Awaiting a second reader.
-- `tests/faults/chaos`: the nemesis demanded progress only of the last 60 requests, during a fault and after it, and the porter looked only at their outputs. All three now also take every older request whose client still waits (`Record.watched`). That only adds demands. Awaiting a second reader.
-- `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Awaiting a second reader.
 - `tests/sql/test_forms.py` demanded that `UNPIVOT a ON k, x` be refused with advice. That now runs, and is compared with DuckDB. The same advice is demanded for two columns of values. The fuzzer's grammars gain four forms, and a fifth of the queries of `--joins`, `--windows`, `--clashes` and `--groups` are blocking. Second reader, by reading: as strict, and the new form called for it. The fuzzer now checks estimates in a fifth fewer of those queries, and blocking plans in their place.
 - `tests/sql/test_many_blocks.py::stored_parts` failed once, since the collector removed a folder while it was listed. It passes over such a folder, and the test demands the same. Second reader, by reading: as strict. An empty listing would still fail the demand for one new part.
 - `a_selection_vector_picks_what_compressing_does` went with [its kernel](../520-unpacking-at-the-speed-of-memory.md). `selecting_appends_the_marked_values_in_order` tests the new one on four sizes of value, with and without each set of vector instructions. The other tests of those kernels, of the allocator and in `tests/sql/test_packed_columns.py` gain cases. Second reader, by reading: stricter.
 - `tests/faults/chaos/__main__.py` filled the nodes' disks and demanded that a job fail, even with `--cached`, where nothing spills. That step now needs `spills`, as `fill_nodes_disk` does. Every other run with hosts still makes it, and a cached run still fills the shared store. Second reader, by reading: a job that writes nothing to a full disk is right to finish. The step is as strict wherever jobs spill.
 - `tests/faults/chaos`: the nemesis demanded progress only of the last 60 requests, during a fault and after it, and the porter looked only at their outputs. All three now also take every older request whose client still waits (`Record.watched`). That only adds demands. Second reader, by reading: stricter.
 - `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Second reader, by reading: as strict. A page, a step and the data all grow fourfold.
-- `tests/sql/test_forms.py` demanded that `UNPIVOT a ON k, x` be refused with advice. That now runs, and is compared with DuckDB. The same advice is demanded for two columns of values. The fuzzer's grammars gain four forms, and a fifth of the queries of `--joins`, `--windows`, `--clashes` and `--groups` are blocking. Awaiting a second reader.
-- `tests/sql/test_many_blocks.py::stored_parts` failed once, since the collector removed a folder while it was listed. It passes over such a folder, and the test demands the same. Awaiting a second reader.
 - `tests/faults/test_resumed_streams.py::test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys` now shares its set-up with two new tests. Second reader: as strict, with the same steps and demands.
