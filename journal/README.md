@@ -49,6 +49,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 500 [What saturated nodes cost an opening](500-what-saturated-nodes-cost.md)
 - 501 [Heavy jobs on hundreds of nodes](501-heavy-jobs-on-hundreds-of-nodes.md)
 - 502 [A run on 400 machines that was lost](502-openings-on-400-machines-again.md)
+- 503 [The old and the new scheduling on 100 machines](503-old-and-new-on-100-machines.md)
 - 310 [Asking less of etcd, and less still when it is slow](310-asking-less-of-etcd.md)
 - 311 [Windows waited at their own node's gate](311-why-windows-were-late.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
