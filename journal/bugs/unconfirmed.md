@@ -2,6 +2,9 @@
 
 These were found by reading, or seen once. None has a test yet.
 
+- A map task that fails to read a slow store also costs its node its reducers, and rebuilding them loads the store more. On 400 machines [a sample's build mapped three times its table again](../502-openings-on-400-machines-again.md).
+- On two nodes of 512 MiB, `median(v), count(DISTINCT v + 1)` failed with "over 49 MiB" at 3 and 6 million distinct values, and succeeded at 10 and 16 million. `090a2f66` does the same.
+- The simulator notes and commits a salvaged batch in one step, and the audit demands only the records that were safe. So neither would see a retry that a resumed stream drops. One process test does.
 - Command 5 of `make chaos` [still failed in one cluster of three](../530-five-nodes-on-two-cores.md#whole-clusters-of-make-chaos). A sampled job with large state lost its only reducer, its checkpoints had been damaged, and it had no refresh for over 120 s. It finished 175 s after the fault.
 - In command 1 with seed 1799441923, a node ended by itself 13 s after its start, during `slow_node`. Neither its log nor the kernel's says why, and the harness does not keep its exit status. It was seen once.
 - `test_long_merges` counts all of a node's CPU while a small query runs, so a wait for a sync behind the large job's spills would count too. That may be why it once failed. In five runs of its steps the worst wait was 0.77 s of the 1 s allowed, and 0.59 s otherwise.
