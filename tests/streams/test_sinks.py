@@ -38,8 +38,7 @@ def status(api, name: str) -> dict:
 
 
 def error_of(api, name: str) -> str:
-    wait_until(lambda: "error" in status(api, name), f"{name} has failed")
-    return status(api, name)["error"]
+    return wait_until(lambda: status(api, name).get("error"), f"{name} has failed")
 
 
 def as_user(cluster, user: str, role: str = "analyst"):
