@@ -41,3 +41,7 @@ So it has passed three times running, and the last two within 30 minutes.
 A changed file, a missing one, and a build that has gone end a job as `Ending::Failed(String)`. To store a kind there takes a new format, since the release of format 5 must list those
 jobs during a rolling upgrade. So they wait for format 6. A new variant of `Failure` alone would not remove the matching, and would slip past the places that take `Permanent`
 to include a missing file, such as the one that reads the table in place of a lost sample. A match never decides by itself that a table has changed: it only starts a check of the table.
+
+## A race that two runs found
+
+`0e443cfa` passed in 29:08, beside other work. `afafa779` then took 24:22 alone, and failed one test, whose helper [read a sink's error twice](bugs/changed-tests.md). After that mend only its file was run again.

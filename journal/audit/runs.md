@@ -1222,3 +1222,9 @@ files. They made 35 reports, some of one bug. Six more then attacked the fixes, 
 Four more attacked the build of 9bfe988, each for about 45 minutes: the core, clients and connectors, the operator's tools, and the
 promises. They reported 23 bugs. Four others attacked the fixes, and reported 19 more, nine of them caused by a fix. One fix was undone.
 Meanwhile the fuzzer ran 6,600 queries, from seed 1341000, and none was wrong. Three mends, of a parameter, a ranking and a frame, and [one of a late SIGTERM](../bugs/security-stop-just-before-a-restart.md), came after the fifteenth audit.
+
+## A short run on the engine of `afafa779`
+
+Seed 1799454399, on free cores, eight for each of four runs: `batch` and `batch --cached` for 100 s, and streams with `kafka` and `embedded` for 90 s. No promise was broken.
+**That is about a fifth of the usual length.** The streams met only 4 and 6 faults, and `embedded --cached` did not run. So it does not show that the last audit's three findings are gone: only their own tests do.
+Whoever ran it had directed the changes, but had written none of the engine's code in them.
