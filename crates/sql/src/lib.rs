@@ -207,6 +207,11 @@ pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windo
     Ok(Arc::new(program.map_err(|error| error.pointing_into(sql))?))
 }
 
+/// Whether a continuous query keeps a meaning that a later edition of SQL has corrected. `tables` is as for [`load_per_window`].
+pub fn has_outdated_meaning(sql: &str, plan: &Plan, tables: &Tables) -> Result<bool> {
+    Query::is_outdated(sql, tables, plan).map_err(|error| error.pointing_into(sql))
+}
+
 /// Describes how a query would run, as `EXPLAIN` does.
 pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
     Query::new(request, tables)

@@ -29,9 +29,18 @@ pub enum JsonValue {
 
 type Fields<'a> = HashMap<String, &'a RawValue>;
 
+/// The type of a `TIMESTAMP` in a query that has a time zone. The `Z` that JSON gives it would state another instant.
+const LOCAL_TIME: &str = "TIMESTAMP WITHOUT TIME ZONE";
+
 /// The columns that a `started` event names.
 pub fn columns(started: &Line) -> Result<Vec<Column>> {
-    Ok(serde_json::from_str::<Started>(started.json())?.columns)
+    let Started { mut columns, time_zone, .. } = serde_json::from_str(started.json())?;
+    for Column { sql_type, .. } in &mut columns {
+        if time_zone.is_some() && sql_type.trim_end_matches("[]") == "TIMESTAMP" {
+            *sql_type = sql_type.replace("TIMESTAMP", LOCAL_TIME);
+        }
+    }
+    Ok(columns)
 }
 
 /// The values of a row.
@@ -140,6 +149,7 @@ impl ParsedAnswer {
 impl JsonValue {
     fn parse(json: Option<&RawValue>, column: &Column) -> Result<JsonValue> {
         let json = json.map_or("null", RawValue::get);
+        let json = if column.sql_type.starts_with(LOCAL_TIME) { &json.replace('Z', "") } else { json };
         Ok(match json.as_bytes().first() {
             Some(b'n') => JsonValue::Null,
             Some(b'-' | b'0'..=b'9') => JsonValue::Number(json.into()),

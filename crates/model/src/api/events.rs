@@ -122,6 +122,9 @@ pub struct Started {
     /// For a query, the columns that identify a row. The others are computed from aggregates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keys: Option<Vec<String>>,
+    /// The query's time zone, unless that is UTC. Its `TIMESTAMP` values are local times, though JSON writes them with a `Z`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_zone: Option<String>,
     /// The job's chunks, if a receipt was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanReceipt>,

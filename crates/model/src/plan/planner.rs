@@ -34,8 +34,8 @@ pub struct PlannerFlags {
     pub is_in_estimable_form: bool,
 }
 
-/// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers
-/// nor its plan's digest. A release that changes the logical plan of any valid query adds an edition, at the end.
+/// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade does not change its
+/// answers. A release that changes the answer of a valid continuous query adds an edition, at the end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SqlEdition {
     /// That of the plans that name none.
@@ -44,11 +44,14 @@ pub enum SqlEdition {
     /// A timestamp as text has no `T`, `GROUP BY ALL` ignores uncorrelated subqueries, a percentile of a
     /// `DECIMAL(38,0)` is a decimal, and `ANY` of an empty list is always false.
     Second,
+    /// A pattern matches a backslash, a `range` of dates has its last step, text is not rounded for a comparison, and
+    /// functions that read text as a time keep all of it.
+    Third,
 }
 
 impl SqlEdition {
     /// The edition of new queries.
-    pub const LATEST: SqlEdition = SqlEdition::Second;
+    pub const LATEST: SqlEdition = SqlEdition::Third;
 }
 
 /// A branch of a `UNION ALL` that is read by map tasks.

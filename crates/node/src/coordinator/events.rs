@@ -40,9 +40,11 @@ pub(crate) async fn started_event(
         as_of: as_of(&job.plan),
         stream,
         keys,
+        time_zone: job.plan.options.time_zone.filter(|zone| !zone.is_utc()).map(|zone| zone.name().to_owned()),
         plan: None,
         warnings: Vec::new(),
     };
+    started.warnings.extend(loader.outdated_meaning(job).await);
     if !has_receipts(&job.plan) {
         return Ok(EncodedEvent::new(Event::Started(started)));
     }

@@ -111,7 +111,7 @@ impl ProgramLoader {
     }
 
     /// The job's tables. Whatever needs them needs its query too, so this fails if that is lost.
-    async fn pinned_tables(&self, job: &Job) -> Result<Tables, Failure> {
+    pub(super) async fn pinned_tables(&self, job: &Job) -> Result<Tables, Failure> {
         if lacks_text(&job.plan) {
             let why = format!("the text of job {} is lost from the shared store; run the query again", job.id);
             return Err(Failure::Permanent(why));

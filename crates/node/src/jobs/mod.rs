@@ -21,6 +21,7 @@ pub(crate) mod hosting;
 pub(crate) mod job;
 pub(crate) mod joined;
 pub(crate) mod loader;
+mod outdated;
 pub(crate) mod output;
 pub(crate) mod receipt;
 pub(crate) mod result;

@@ -11,13 +11,15 @@ use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPl
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
+use firstlight_model::SqlEdition;
 use firstlight_model::api::Continuation;
 
 use super::continued::ContinuedTable;
 use super::hidden_columns::is_hidden;
 use super::{
     aggregates, arithmetic, builtins, casts, early_types, formats, forms, generators, group_by_all, instants,
-    interval_product, long_decimals, macros, match_count, members, numeric, plan_limits, times, untyped_text,
+    interval_product, long_decimals, macros, match_count, members, numeric, parsed_times, plan_limits, times,
+    untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable, Tables};
@@ -86,10 +88,15 @@ pub(super) struct Catalog {
     /// What the names of those stand for that a stream continues.
     continued: BTreeMap<String, Arc<ContinuedTable>>,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
+    expr_planners: Vec<Arc<dyn ExprPlanner>>,
 }
 
 impl Catalog {
-    pub(super) fn new(mentioned: &BTreeMap<String, Span>, tables: &Tables) -> Result<Catalog, Error> {
+    pub(super) fn new(
+        mentioned: &BTreeMap<String, Span>,
+        tables: &Tables,
+        edition: SqlEdition,
+    ) -> Result<Catalog, Error> {
         let sources = mentioned.iter().map(|(name, &place)| match tables.get(name) {
             Some(table) => Ok((name.clone(), Arc::new(CatalogTable::new(name, table)))),
             None => Err(Error::refusal_at(
@@ -110,11 +117,16 @@ impl Catalog {
                 ))
             };
             let live = tables.get(stream).ok_or_else(gone)?;
-            history.table.check_continued_by(live)?;
+            history.table.check_readable_with(live)?;
             let live = sources.entry(stream.clone()).or_insert_with(|| Arc::new(CatalogTable::new(stream, live)));
             continued.insert(name, Arc::new(ContinuedTable::new(history.clone(), live.clone(), continuation)?));
         }
-        Ok(Catalog { sources, continued, relation_planners: [early_types::around(plan_limits::type_limiter())] })
+        let mut expr_planners = FUNCTIONS.planners.clone();
+        if edition >= SqlEdition::Third {
+            expr_planners.insert(0, Arc::new(parsed_times::ParsedInstants));
+        }
+        let relation_planners = [early_types::around(plan_limits::type_limiter())];
+        Ok(Catalog { sources, continued, relation_planners, expr_planners })
     }
 
     pub(super) fn names(&self) -> Vec<String> {
@@ -185,7 +197,7 @@ impl ContextProvider for Catalog {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        &FUNCTIONS.planners
+        &self.expr_planners
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {

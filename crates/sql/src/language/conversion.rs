@@ -11,7 +11,6 @@ use arrow::compute::kernels::numeric::add;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use arrow::error::ArrowError;
-use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
 use firstlight_storage::tables::sql_type_name;
@@ -21,11 +20,11 @@ use super::clocks;
 use super::kernel::kernel;
 use super::time_spellings::{Offset, dropped_fractions};
 use super::times::INTERVAL;
-use crate::semantics::rewrite::rewrite_expressions;
+use crate::semantics::rewrite::rewrite_plan;
 
 /// Replaces those casts. This must run after type coercion, whose casts are no better than written ones.
 pub(super) fn correct_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Ok(plan.transform_up_with_subqueries(|node| rewrite_expressions(node, correct).map(Transformed::yes))?.data)
+    rewrite_plan(plan, correct)
 }
 
 pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {

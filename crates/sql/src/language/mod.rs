@@ -10,6 +10,7 @@
 mod aggregates;
 mod allowed;
 mod arithmetic;
+mod backslashes;
 mod binder;
 mod build;
 mod builtins;
@@ -19,6 +20,7 @@ mod catalog;
 mod checks;
 mod clocks;
 mod common_type;
+mod compared_text;
 mod continued;
 mod conversion;
 mod correlation;
@@ -47,6 +49,7 @@ mod intervals;
 mod json_casts;
 mod kernel;
 mod lists;
+mod literal_arguments;
 mod lone_subquery;
 mod long_decimals;
 mod lookalikes;
@@ -63,7 +66,9 @@ mod ordered_aggregates;
 mod ordering;
 mod overflow;
 mod parameters;
+mod parsed_times;
 mod parser;
+mod peer_order;
 mod plan_limits;
 mod provenance;
 mod query_zone;
@@ -103,9 +108,9 @@ use firstlight_storage::tables::sql_type_name;
 use self::catalog::Catalog;
 pub use self::costly_calls::costly_calls;
 pub use self::description::{Description, may_read_the_clock};
-pub(super) use self::ordering::calls_of;
 pub(super) use self::parameters::parameter_types;
 pub(super) use self::parser::{ONLY_QUERIES, parse_query};
+pub(super) use self::peer_order::calls_of;
 pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::rules::Environment;
 pub(super) use self::syntax::Syntax;
@@ -167,12 +172,23 @@ impl Query {
         Ok(query)
     }
 
+    /// Whether a job's text would be planned otherwise, or refused, if it were submitted now.
+    pub(super) fn is_outdated(sql: &str, tables: &Tables, job: &Plan) -> Result<bool> {
+        // A digest leaves out the values of lists, so the plans are compared as text.
+        let planned = |environment| {
+            let query = Query::in_environment(environment, sql, tables)?;
+            Ok::<_, Error>((query.digest, query.plan.display_indent().to_string()))
+        };
+        let own = Environment::of_job(job);
+        Ok(Some(planned(own)?) != planned(Environment { edition: SqlEdition::LATEST, ..own }).ok())
+    }
+
     fn of(
         Syntax { mut statement, mentioned, mut spellings, aliases, folded_fields, words, window_call }: Syntax,
         environment: Environment,
         tables: &Tables,
     ) -> Result<Query> {
-        let catalog = Catalog::new(&mentioned, tables)?;
+        let catalog = Catalog::new(&mentioned, tables, environment.edition)?;
         catalog.refuse_second_spellings(&words)?;
         for (name, spelled) in catalog.spellings() {
             spellings.entry(name).or_insert(spelled);

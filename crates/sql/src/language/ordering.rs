@@ -6,16 +6,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
-use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{
-    Distinct, Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr, Window, WindowFrame, WindowFrameBound,
-    WindowFrameUnits,
-};
+use datafusion::logical_expr::{Distinct, Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr, Window};
 
 use super::build::{Names, columns_of, project, with_input};
+use super::peer_order::{self, Sensitivity, calls_of};
 use super::ties::TieBreaker;
 
 /// Puts the columns that only an `ORDER BY` reads in the order of their names. DataFusion adds them in the order of a
@@ -47,50 +43,40 @@ pub(super) fn fix_hidden_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Removes the sorts whose order nothing can see, since a sort ends estimates and gathers its rows on one node. Those
-/// that remain are repeated above any subquery that will become a join, which would lose their order.
+/// that remain are repeated above whatever would lose their order: a window, or a subquery that will become a join.
 pub(super) fn keep_visible_sorts(plan: LogicalPlan, is_visible: bool, names: &Names) -> Result<LogicalPlan> {
+    let loses_order = || match &plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => plan.expressions().iter().any(becomes_a_join),
+        LogicalPlan::Window(window) => moves_rows(window),
+        _ => false,
+    };
     if is_visible
-        && matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Filter(_))
-        && plan.expressions().iter().any(becomes_a_join)
+        && loses_order()
         && let Some((input, expr)) = with_sort_keys(&plan, names)?
     {
         let sorted = LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None });
         return project(keep_visible_sorts(sorted, true, names)?, columns_of(plan.schema()));
     }
-    // The windows of one `SELECT` are stacked, and a lower one may have put the rows in its own order.
-    if let LogicalPlan::Window(window) = &plan
-        && reads_in_order(window)
-        && matches!(*window.input, LogicalPlan::Window(_))
-        && let Some((input, expr)) = with_sort_keys(&window.input, names)?
-    {
-        let sorted = LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None });
-        return keep_visible_sorts(
-            with_input(&plan, project(sorted, columns_of(window.input.schema()))?)?,
-            is_visible,
-            names,
-        );
-    }
     let shows_input = match &plan {
         LogicalPlan::Sort(sort) if !is_visible => return keep_visible_sorts((*sort.input).clone(), false, names),
         LogicalPlan::Limit(_) => true,
-        LogicalPlan::Window(window) => {
-            let is_plain =
-                |call: &WindowFunction| call.params.partition_by.is_empty() && call.params.order_by.is_empty();
-            reads_in_order(window) || is_visible && calls_of(window).all(is_plain)
-        }
-        LogicalPlan::Projection(_)
-        | LogicalPlan::Filter(_)
-        | LogicalPlan::SubqueryAlias(_)
-        | LogicalPlan::Unnest(_)
-        | LogicalPlan::Union(_) => is_visible,
-        _ => false,
+        LogicalPlan::Window(window) => reads_in_order(window) || is_visible && !moves_rows(window),
+        other => is_visible && passes_order_on(other),
     };
     let plan = plan.map_subqueries(|inner| keep_visible_sorts(inner, false, names).map(Transformed::yes))?.data;
     Ok(plan.map_children(|input| keep_visible_sorts(input, shows_input, names).map(Transformed::yes))?.data)
 }
 
+/// Whether a call takes its rows in the order of the window's input.
 fn reads_in_order(window: &Window) -> bool {
-    calls_of(window).any(|call| call.params.order_by.is_empty() && sees_ties(call))
+    let shows_order = |call| Sensitivity::of(call, window.input.schema()) >= Sensitivity::Sequence;
+    calls_of(window).any(|call| call.params.order_by.is_empty() && shows_order(call))
+}
+
+/// Whether the operator gives its rows in an order of its own.
+fn moves_rows(window: &Window) -> bool {
+    peer_order::is_marked(window)
+        || calls_of(window).any(|call| !call.params.partition_by.is_empty() || !call.params.order_by.is_empty())
 }
 
 fn becomes_a_join(expr: &Expr) -> bool {
@@ -109,14 +95,9 @@ fn with_sort_keys(plan: &LogicalPlan, names: &Names) -> Result<Option<(LogicalPl
         let values = sort.expr.iter().zip(&keys).map(|(key, named)| key.expr.clone().alias(named.expr.to_string()));
         return Ok(Some((project(plan.clone(), columns_of(plan.schema()).into_iter().chain(values))?, keys)));
     }
-    let (LogicalPlan::Projection(_)
-    | LogicalPlan::Filter(_)
-    | LogicalPlan::SubqueryAlias(_)
-    | LogicalPlan::Limit(_)
-    | LogicalPlan::Window(_)) = plan
-    else {
+    if !passes_order_on(plan) || plan.inputs().len() > 1 {
         return Ok(None);
-    };
+    }
     let Some((input, mut keys)) = with_sort_keys(plan.inputs()[0], names)? else { return Ok(None) };
     if let LogicalPlan::Projection(projection) = plan {
         let exprs = projection.expr.iter().cloned().chain(keys.iter().map(|key| key.expr.clone()));
@@ -150,59 +131,59 @@ pub(super) fn settle_repeated(plan: LogicalPlan, names: &Names) -> Result<Logica
 /// Breaks every tie that could decide which rows `plan` gives. Otherwise two copies of it could differ, since each may be
 /// run in another way and be left with other columns.
 pub(super) fn repeatable(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
-    let settled = plan.transform_up_with_subqueries(|node| match node {
-        LogicalPlan::Limit(limit) => {
-            let input = match with_total_sort(&limit.input, names)? {
-                Some(sorted) => sorted,
-                None => sorted(&limit.input, Vec::new(), names)?,
-            };
-            Ok(Transformed::yes(LogicalPlan::Limit(Limit { input: Arc::new(input), ..limit })))
-        }
-        LogicalPlan::Window(window) if calls_of(&window).any(sees_ties) => {
-            let input = with_total_sort_under_windows(&window.input, names)?;
-            let (is_sorted, breaker) = (input.is_some(), TieBreaker { names, is_usable: can_order_a_window });
-            let (input, keys) = breaker.keys_of(input.as_ref().unwrap_or(&window.input))?;
-            let settle = |expr: Expr| match expr.clone().unalias() {
-                Expr::WindowFunction(mut call)
-                    if sees_ties(&call) && !(is_sorted && call.params.order_by.is_empty()) =>
-                {
-                    append(&mut call.params.order_by, keys.clone());
-                    // With no ties left this is the same frame, and unlike `RANGE` it allows keys of any type.
-                    if call.params.window_frame.units != WindowFrameUnits::Rows {
-                        call.params.window_frame = WindowFrame::new(Some(true));
-                    }
-                    Expr::WindowFunction(call).alias(expr.schema_name().to_string())
-                }
-                _ => expr,
-            };
-            let calls = window.window_expr.iter().cloned().map(settle).collect();
-            Ok(Transformed::yes(LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?)))
-        }
-        // The window below may have gained columns.
-        LogicalPlan::Window(_) => node.recompute_schema().map(Transformed::yes),
-        other => Ok(Transformed::no(other)),
+    let settled = plan.transform_up_with_subqueries(|node| {
+        Ok(Transformed::yes(match node {
+            LogicalPlan::Limit(limit) => {
+                LogicalPlan::Limit(Limit { input: Arc::new(in_total_order(&limit.input, names)?), ..limit })
+            }
+            LogicalPlan::Window(ref window)
+                if reads_in_order(window)
+                    && let Some(input) = with_total_sort(&window.input, names)? =>
+            {
+                with_input(&node, input)?
+            }
+            // The window below may have gained columns.
+            LogicalPlan::Window(window) => LogicalPlan::Window(peer_order::mark(window, names)?).recompute_schema()?,
+            other => return Ok(Transformed::no(other)),
+        }))
     });
     Ok(settled?.data)
+}
+
+/// `plan` in an order that has no ties, and that agrees with its own if it has one.
+fn in_total_order(plan: &LogicalPlan, names: &Names) -> Result<LogicalPlan> {
+    with_total_sort(plan, names)?.map_or_else(|| sorted(plan, Vec::new(), names), Ok)
 }
 
 /// `plan` with the ties of the sort that orders its rows broken, if there is such a sort.
 fn with_total_sort(plan: &LogicalPlan, names: &Names) -> Result<Option<LogicalPlan>> {
     match plan {
+        _ if !is_sorted(plan) => Ok(None),
         LogicalPlan::Sort(sort) => sorted(&sort.input, sort.expr.clone(), names).map(Some),
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
-            with_total_sort(plan.inputs()[0], names)?.map(|input| with_input(plan, input)).transpose()
+        LogicalPlan::Window(window) if moves_rows(window) => {
+            let Some((input, keys)) = with_sort_keys(plan, names)? else { return Ok(None) };
+            project(sorted(&input, keys, names)?, columns_of(plan.schema())).map(Some)
         }
-        _ => Ok(None),
+        _ => {
+            let settled = plan.clone().map_children(|input| in_total_order(&input, names).map(Transformed::yes))?;
+            Ok(Some(settled.data))
+        }
     }
 }
 
-fn with_total_sort_under_windows(plan: &LogicalPlan, names: &Names) -> Result<Option<LogicalPlan>> {
-    let LogicalPlan::Window(window) = plan else { return with_total_sort(plan, names) };
-    with_total_sort_under_windows(&window.input, names)?.map(|input| with_input(plan, input)).transpose()
+/// Whether an `ORDER BY` within `plan` holds for any of its rows.
+fn is_sorted(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Sort(_)) || passes_order_on(plan) && plan.inputs().into_iter().any(is_sorted)
+}
+
+/// Whether the order of a node's inputs holds for its own rows.
+fn passes_order_on(node: &LogicalPlan) -> bool {
+    use LogicalPlan::{Filter, Limit, Projection, SubqueryAlias, Union, Unnest, Window};
+    matches!(node, Projection(_) | Filter(_) | SubqueryAlias(_) | Limit(_) | Unnest(_) | Union(_) | Window(_))
 }
 
 fn sorted(rows: &LogicalPlan, mut expr: Vec<SortExpr>, names: &Names) -> Result<LogicalPlan> {
-    let (input, keys) = TieBreaker { names, is_usable: |_| true }.keys_of(rows)?;
+    let (input, keys) = TieBreaker { names }.keys_of(rows)?;
     append(&mut expr, keys);
     if expr.is_empty() {
         return Ok(rows.clone());
@@ -215,37 +196,6 @@ fn append(keys: &mut Vec<SortExpr>, further: Vec<SortExpr>) {
         if keys.iter().all(|earlier| earlier.expr != key.expr) {
             keys.push(key);
         }
-    }
-}
-
-fn can_order_a_window(data_type: &DataType) -> bool {
-    !data_type.is_nested() && !matches!(data_type, DataType::Interval(_))
-}
-
-/// The window functions that a node computes.
-pub(crate) fn calls_of(window: &Window) -> impl Iterator<Item = &WindowFunction> {
-    fn call_in(expr: &Expr) -> Option<&WindowFunction> {
-        match expr {
-            Expr::Alias(alias) => call_in(&alias.expr),
-            Expr::WindowFunction(call) => Some(call),
-            _ => None,
-        }
-    }
-    window.window_expr.iter().filter_map(call_in)
-}
-
-/// Whether a window function's value depends on the order of rows that its `ORDER BY` leaves tied, and further keys would
-/// not change its frame.
-fn sees_ties(call: &WindowFunction) -> bool {
-    let frame = &call.params.window_frame;
-    let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
-    let by_rows = frame.units == WindowFrameUnits::Rows;
-    match call.fun.name() {
-        "row_number" | "ntile" | "lag" | "lead" => true,
-        "first_value" => by_rows || frame.start_bound.is_unbounded() && frame.end_bound == WindowFrameBound::CurrentRow,
-        "last_value" | "nth_value" => by_rows,
-        "rank" | "dense_rank" | "percent_rank" | "cume_dist" => false,
-        _ => by_rows && !is_whole,
     }
 }
 

@@ -10,6 +10,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 use firstlight_compute::budget::check_or_unwind;
+use firstlight_model::SqlEdition;
 use firstlight_storage::tables::sql_type_name;
 
 use super::catalog::Catalog;
@@ -21,7 +22,7 @@ use crate::semantics::CONFIG;
 pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
     let Syntax { mut statement, mentioned, aliases, .. } = Syntax::parse(sql)?;
     hidden_columns::exclude_from_stars(&mut statement, tables);
-    let plan = binder::plan(statement, &aliases, &Catalog::new(&mentioned, tables)?)?;
+    let plan = binder::plan(statement, &aliases, &Catalog::new(&mentioned, tables, SqlEdition::LATEST)?)?;
     // `None` where two places disagree. Such a parameter is bound as text, which each place reads in its own way.
     let mut types: HashMap<String, Option<DataType>> = HashMap::new();
     let mut decimals = HashMap::new();

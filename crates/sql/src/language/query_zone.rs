@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BooleanArray, StringArray};
 use arrow::compute::try_binary;
 use arrow::datatypes::{DataType, IntervalMonthDayNanoType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::datetime::expr_fn::now;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -28,7 +28,7 @@ use super::nanoseconds::COUNTED;
 use super::time_spellings::has_offset;
 use super::times::{self, INTERVAL};
 use super::zones::{Zone, at_time_zone, converted_type, from_ticks, offset_text, out_of_range, ticks};
-use crate::semantics::rewrite::rewrite_expressions;
+use crate::semantics::rewrite::rewrite_plan;
 
 /// The units that elapse, whatever the clock is changed to meanwhile.
 const ELAPSING_UNITS: [&str; 6] = ["hour", "minute", "second", "millisecond", "microsecond", "nanosecond"];
@@ -37,7 +37,7 @@ pub(super) fn apply(plan: LogicalPlan, zone: Option<TimeZone>) -> Result<Logical
     let Some(name) = zone.map(|zone| zone.name()) else { return Ok(plan) };
     let localizer = Localizer { name, zone: Zone::named(name)?, counts_instants: counts_instants(&plan)? };
     let rewrite = |expr, schema: &DFSchema| localizer.rewrite(expr, schema);
-    Ok(plan.transform_up_with_subqueries(|node| rewrite_expressions(node, rewrite).map(Transformed::yes))?.data)
+    rewrite_plan(plan, rewrite)
 }
 
 /// Whether any instant is compared by its [count of nanoseconds](super::nanoseconds), which leaves no cast in the plan.

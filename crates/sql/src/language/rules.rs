@@ -1,6 +1,6 @@
 //! The rules that take a bound plan to an optimised one, in the order in which they run.
 //!
-//! Invariant: a rule that would change the plan of a query that an earlier [edition](SqlEdition) accepted is skipped for
+//! Invariant: a rule that would change the answer of a query that an earlier [edition](SqlEdition) accepted is skipped for
 //! that edition.
 
 use std::collections::HashSet;
@@ -12,15 +12,16 @@ use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Analyzer, OptimizerContext};
 use firstlight_compute::budget::check_or_unwind;
-use firstlight_model::SqlEdition::{First, Second};
+use firstlight_model::SqlEdition::{First, Second, Third};
 use firstlight_model::{Options, Plan, SqlEdition, TimeZone};
 
 use super::build::Names;
 use super::forms::{asof, distinct_on, table_functions};
 use super::optimizer::OPTIMIZER;
 use super::{
-    aggregates, arithmetic, checks, conversion, correlation, count_distinct, folding, group_by_all, hashes, json_casts,
-    lone_subquery, long_decimals, offsets, ordered_aggregates, ordering, plan_limits, query_zone, set_operations,
+    aggregates, arithmetic, backslashes, checks, compared_text, continued, conversion, correlation, count_distinct,
+    folding, group_by_all, hashes, json_casts, literal_arguments, lone_subquery, long_decimals, offsets,
+    ordered_aggregates, ordering, parsed_times, peer_order, plan_limits, query_zone, set_operations, times,
     timestamp_text,
 };
 use crate::semantics::{CONFIG, floats};
@@ -72,11 +73,13 @@ const RULES: &[(SqlEdition, Rule)] = &[
     (First, |plan, _| offsets::settle_written_casts(plan)),
     (First, |plan, _| arithmetic::coerce_like_duckdb(plan)),
     (First, |plan, _| offsets::read_like_records(plan)),
+    (Third, |plan, _| compared_text::read_whole(plan)),
     // The order of rows, and decorrelation.
     (First, |plan, it| ordering::settle_repeated(plan, &it.names)),
     (First, |plan, it| ordering::keep_visible_sorts(plan, true, &it.names)),
     (First, |plan, it| correlation::simplify(plan, &it.names)),
     (First, |plan, _| aggregates::match_grouping_with_keys(plan)),
+    (Third, |plan, _| literal_arguments::spell_out_casts(plan)),
     // DataFusion's types. From here on every cast is in the plan, and no type changes.
     (First, |plan, _| Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())),
     (First, |plan, _| offsets::read_like_records(plan)),
@@ -84,12 +87,18 @@ const RULES: &[(SqlEdition, Rule)] = &[
     (First, |plan, it| checks::check_types(&plan, it.folded_fields).map(|()| plan)),
     (First, |plan, _| hashes::check(&plan).map(|()| plan)),
     (First, |plan, it| query_zone::apply(plan, it.environment.zone)),
+    // The query's zone does not apply to the conversions that are added from here on.
+    (First, |plan, _| continued::convert_columns(plan)),
+    (Third, |plan, it| parsed_times::replace_calls(plan, it.environment.zone)),
+    (Third, |plan, _| times::complete_date_ranges(plan)),
     (Second, |plan, _| timestamp_text::correct_casts(plan)),
     (First, |plan, _| conversion::correct_casts(plan)),
     (First, |plan, it| ordered_aggregates::lower(plan, &it.names)),
     // Optimisation.
     (First, |plan, _| floats::guard_constants(plan)),
+    (Third, |plan, _| backslashes::protect_patterns(plan)),
     (First, |plan, it| optimize(plan, it.environment.now)),
+    (First, |plan, _| peer_order::lower(plan)),
     (First, |plan, _| floats::guard_all(plan)),
     (First, |plan, _| Ok(lone_subquery::into_input(plan)?.data)),
     (First, |plan, _| Ok(plan.transform_up(count_distinct::split_in_two)?.data)),

@@ -6,8 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
-use datafusion::common::{Column, ExprSchema, JoinType, Result};
+use datafusion::common::{Column, JoinType, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, SortExpr};
 
 use super::build::{Names, project, with_input};
@@ -16,8 +15,6 @@ use super::encoding;
 
 pub(super) struct TieBreaker<'a> {
     pub names: &'a Names,
-    /// Whether a value of this type can be a key.
-    pub is_usable: fn(&DataType) -> bool,
 }
 
 impl TieBreaker<'_> {
@@ -27,26 +24,23 @@ impl TieBreaker<'_> {
         let (mut keys, mut signs) = (Vec::new(), Vec::new());
         for key in columns.into_iter().map(Expr::Column) {
             let data_type = key.get_type(plan.schema())?;
-            if (self.is_usable)(&data_type) {
-                signs.extend(encoding::is_needed(&data_type).then(|| encoding::encoded(key.clone(), &data_type)));
-                keys.push(key);
-            }
+            signs.extend(encoding::is_needed(&data_type).then(|| encoding::encoded(key.clone(), &data_type)));
+            keys.push(key);
         }
         Ok((plan, keys.into_iter().chain(signs).map(|key| key.sort(true, false)).collect()))
     }
 
     /// `plan` with further columns, and those of its columns whose values decide those of `wanted`.
-    fn sources(&self, plan: &LogicalPlan, wanted: Vec<Column>) -> Result<(LogicalPlan, Vec<Column>)> {
+    pub(super) fn sources(&self, plan: &LogicalPlan, wanted: Vec<Column>) -> Result<(LogicalPlan, Vec<Column>)> {
         match plan {
             LogicalPlan::Projection(projection) => {
                 let (mut keys, mut read) = (Vec::new(), Vec::new());
-                let is_usable = |it: &&Column| projection.input.schema().data_type(it).is_ok_and(self.is_usable);
                 for column in wanted {
                     let expr = &projection.expr[projection.schema.index_of_column(&column)?];
                     let operands = BTreeSet::from_iter(expr.column_refs());
-                    match !has_subquery(expr) && operands.iter().all(is_usable) {
-                        true => read.extend(operands.into_iter().cloned()),
-                        false => keys.push(column),
+                    match has_subquery(expr) {
+                        true => keys.push(column),
+                        false => read.extend(operands.into_iter().cloned()),
                     }
                 }
                 let (input, below) = self.sources(&projection.input, distinct(read))?;
@@ -78,9 +72,7 @@ impl TieBreaker<'_> {
                 Ok((with_input(plan, input)?, [keys, own].concat()))
             }
             LogicalPlan::Aggregate(aggregate) if !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => {
-                let groups = aggregate.group_expr.len();
-                let is_usable = aggregate.schema.fields()[..groups].iter().all(|it| (self.is_usable)(it.data_type()));
-                Ok((plan.clone(), if is_usable { aggregate.schema.columns()[..groups].to_vec() } else { wanted }))
+                Ok((plan.clone(), aggregate.schema.columns()[..aggregate.group_expr.len()].to_vec()))
             }
             LogicalPlan::Join(join) if matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right) => {
                 // What is computed from a row of NULLs need not be NULL, as it is in an unmatched row.

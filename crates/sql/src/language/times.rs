@@ -11,13 +11,16 @@ use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, SECON
 use chrono::{DateTime, Datelike, NaiveDate, NaiveTime};
 use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, exec_err, plan_err};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, lit,
+    ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility, cast, lit,
 };
+use firstlight_storage::tables::TIMESTAMP;
 
-use super::casts::with_seconds;
+use super::casts::{item_of, with_seconds};
 use super::generators::with_size_check;
 use super::kernel::kernel;
 use super::zones::{Zone, at_time_zone, from_ticks, out_of_range, strict_cast, ticks, ticks_in_a_second};
+use crate::semantics::rewrite::rewrite_plan;
 
 pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
@@ -96,6 +99,23 @@ pub(super) fn conform(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ => {}
     }
     Ok(expr)
+}
+
+/// Makes each `range` of dates a series of our own. DataFusion's would leave out all of the last step before its stop.
+pub(super) fn complete_date_ranges(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let complete = |expr: Expr, schema: &DFSchema| match &expr {
+        Expr::ScalarFunction(call)
+            if call.name() == "range"
+                && let Ok(dates) = expr.get_type(schema)
+                && item_of(&dates) == Some(&DataType::Date32) =>
+        {
+            let typed = call.args.iter().cloned().zip([TIMESTAMP, TIMESTAMP, INTERVAL]);
+            let arguments = typed.map(|(argument, wanted)| cast(argument, wanted)).collect();
+            Ok(cast(series_in("UTC", "range", &TIMESTAMP)?.call(arguments), dates))
+        }
+        _ => Ok(expr),
+    };
+    rewrite_plan(plan, complete)
 }
 
 pub(super) fn constant_text(expr: &Expr) -> Option<&str> {

@@ -247,7 +247,12 @@ pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatc
         (_, [input]) if let Some(shared) = SharedInput::of(plan) => {
             evaluate(&shared.body_over(&scan_of(input.clone(), shared.input.schema())?)?)
         }
-        (_, [input]) if let Some(window) = WindowKernels::of(plan) => window.run(input, None),
+        (_, [input]) if let Some(window) = WindowKernels::of(plan) => {
+            window.run(input, Order::of_peers(plan)?.as_ref())
+        }
+        (_, [input]) if let Some(peers) = Order::of_peers(plan)? => {
+            delegate::run(plan, vec![peers.first(input, usize::MAX)?])
+        }
         (LogicalPlan::Union(_), _) => {
             // One branch may carry intervals. The rows of the others get NULLs in their place.
             let carried = inputs.iter().map(|it| &it.carried).max_by_key(|it| it.len()).cloned().unwrap_or_default();

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr}
 use super::sorting::{Sorting, checking};
 use super::{Expression, RowBatch};
 use crate::error::{Error, Result};
+use crate::semantics::END_OF_PEER_KEYS;
 use crate::semantics::floats::{comparable, has_floats};
 
 /// The compiled keys of a sort.
@@ -29,6 +30,15 @@ impl Order {
     pub(crate) fn canonical(keys: &[SortExpr], schema: &DFSchema) -> Result<Order> {
         let columns = schema.columns().into_iter().map(|column| Expr::Column(column).sort(true, false));
         Order::new(&keys.iter().cloned().chain(columns).collect::<Vec<_>>(), schema)
+    }
+
+    /// The order that the plan gives to the peers of a window, if `node` is a window that has one.
+    pub(crate) fn of_peers(node: &LogicalPlan) -> Result<Option<Order>> {
+        let LogicalPlan::Window(window) = node else { return Ok(None) };
+        let schema = window.input.schema();
+        let Some(count) = schema.index_of_column_by_name(None, END_OF_PEER_KEYS) else { return Ok(None) };
+        let keys = schema.columns().into_iter().take(count).map(|column| Expr::Column(column).sort(true, false));
+        Order::new(&Vec::from_iter(keys), schema).map(Some)
     }
 
     pub(crate) fn keys(&self, rows: &RowBatch) -> Result<Vec<SortColumn>> {

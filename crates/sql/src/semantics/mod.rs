@@ -15,3 +15,6 @@ pub(crate) use self::fallible::{can_fail, is_widening};
 pub(crate) use self::floats::unguarded;
 pub use self::table::Tables;
 pub(crate) use self::table::{CatalogTable, distinct_names};
+
+/// A column of a window's input. The columns before it order the rows that the window's `ORDER BY` leaves tied.
+pub(crate) const END_OF_PEER_KEYS: &str = "END_OF_PEER_KEYS";

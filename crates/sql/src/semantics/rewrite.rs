@@ -24,3 +24,8 @@ pub(crate) fn rewrite_expressions(
     });
     Ok(rewritten?.data)
 }
+
+/// Does so for every node of `plan` and of its subqueries.
+pub(crate) fn rewrite_plan(plan: LogicalPlan, rule: impl Fn(Expr, &DFSchema) -> Result<Expr>) -> Result<LogicalPlan> {
+    Ok(plan.transform_up_with_subqueries(|node| rewrite_expressions(node, &rule).map(Transformed::yes))?.data)
+}

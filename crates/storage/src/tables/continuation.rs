@@ -1,16 +1,28 @@
 //! Whether a stream's records can be read as rows of the table that the stream continues.
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, TimeUnit};
 use firstlight_model::Failure;
 
 use super::column_names::find_field;
-use super::types::widen;
+use super::conversion::cast_strictly;
+use super::types::{counterpart, widen};
 use super::{Table, sql_type_name};
 
 impl Table {
     /// Fails unless this table has the time of the stream that continues it, and its columns hold every value of `live`,
     /// which is that stream's table.
     pub fn check_continued_by(&self, live: &Table) -> Result<(), Failure> {
+        self.check_columns(live, |own, other| takes(own, other) && !may_round(own, other))
+    }
+
+    /// The same for a table that is in use, whose columns a new file may have turned into floats. It stays readable for as long
+    /// as [`continued_values`] rounds nothing.
+    pub fn check_readable_with(&self, live: &Table) -> Result<(), Failure> {
+        self.check_columns(live, takes)
+    }
+
+    fn check_columns(&self, live: &Table, holds: fn(&DataType, &DataType) -> bool) -> Result<(), Failure> {
         let Some(continuation) = &self.definition().continuation else { return Ok(()) };
         let (stream, time) = (&continuation.stream, continuation.time.as_deref().unwrap_or_default());
         let path = &self.definition().path;
@@ -44,9 +56,31 @@ impl Table {
 }
 
 /// Whether a column of the type `wide` takes any value of `narrow`. A continued table's times have at least microseconds.
-fn holds(wide: &DataType, narrow: &DataType) -> bool {
+fn takes(wide: &DataType, narrow: &DataType) -> bool {
     match (wide, narrow) {
         (DataType::Timestamp(unit, _), DataType::Timestamp(other, _)) => *other <= TimeUnit::Microsecond.max(*unit),
         _ => widen(wide, narrow).as_ref() == Some(wide),
     }
+}
+
+/// Whether `wide` has a float, at any depth, where `narrow` has more digits than a float keeps.
+pub fn may_round(wide: &DataType, narrow: &DataType) -> bool {
+    match (wide, narrow) {
+        (DataType::List(wide), DataType::List(narrow)) => may_round(wide.data_type(), narrow.data_type()),
+        (DataType::Struct(wide), DataType::Struct(narrow)) => wide.iter().any(|member| {
+            counterpart(member, wide, narrow).is_some_and(|at| may_round(member.data_type(), narrow[at].data_type()))
+        }),
+        (_, DataType::Decimal128(digits, _)) => wide.is_floating() && u32::from(*digits) > f64::DIGITS,
+        _ => wide.is_floating() && matches!(narrow, DataType::Int64 | DataType::UInt64),
+    }
+}
+
+/// A stream's `values` in the type of the table that it continues. Members match in any case. Fails rather than round one.
+pub fn continued_values(values: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, String> {
+    let (own, converted) = (values.data_type(), cast_strictly(values, wanted).map_err(|why| why.to_string())?);
+    if may_round(wanted, own) && !cast_strictly(&converted, own).is_ok_and(|back| &back == values) {
+        let [wanted, own] = [wanted, own].map(sql_type_name);
+        return Err(format!("the table's {wanted} would round a value of the stream's {own}: give it one type"));
+    }
+    Ok(converted)
 }

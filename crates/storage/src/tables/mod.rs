@@ -55,6 +55,7 @@ mod zone_map;
 
 pub use self::batches::BlockBatches;
 pub(crate) use self::caches::BlockName;
+pub use self::continuation::{continued_values, may_round};
 pub use self::decoded::DecodedColumns;
 pub use self::decoder::BATCH_ROWS;
 pub use self::fetching::Fetch;
@@ -79,5 +80,6 @@ pub use self::snapshot::Table;
 pub use self::source::{Occasion, Snapshot, SnapshotSource, SourceState, source_of};
 pub use self::statistics::ColumnStatistics;
 pub use self::superseded::Lineage;
+pub use self::text::TimeReading;
 pub(crate) use self::text::{JsonColumns, cells_of};
 pub use self::types::{TIMESTAMP, parse_nested_schema, parse_schema, sql_type_name};

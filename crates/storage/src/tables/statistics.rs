@@ -101,7 +101,12 @@ impl ColumnStatistics {
     /// The statistics after a cast. Only a widening cast is sure to preserve order, so any other loses the bounds.
     pub(super) fn cast(&self, to: &DataType) -> Result<Self, ArrowError> {
         let null_counts = self.null_counts.clone();
-        if to.is_nested() || widen(self.min.data_type(), to).as_ref() != Some(to) {
+        // An instant that is read as a local time keeps its number.
+        let from = match self.min.data_type() {
+            DataType::Timestamp(unit, _) => &DataType::Timestamp(*unit, None),
+            other => other,
+        };
+        if to.is_nested() || widen(from, to).as_ref() != Some(to) {
             return Ok(ColumnStatistics { null_counts, ..Self::unknown(to, self.min.len()) });
         }
         ColumnStatistics::new(

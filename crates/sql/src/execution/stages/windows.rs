@@ -27,8 +27,8 @@ pub(super) fn open<'a>(
 ) -> Result<Box<dyn Iterator<Item = Result<Morsel<'a>>> + Send + 'a>> {
     let Some(first) = context.read(input)?.next().transpose()? else { return Ok(Box::new(std::iter::empty())) };
     let (kernels, streamed) = (WindowKernels::of(&node), StreamedWindow::new(&node, &rows_of(&first))?.map(Arc::new));
-    // Rows arrive in any order, so peers are ordered by all their columns.
-    let ties = Order::canonical(&[], node.inputs()[0].schema())?;
+    // Rows arrive in any order, so peers are ordered by the plan's keys, or else by all their columns.
+    let ties = Order::of_peers(&node)?.map_or_else(|| Order::canonical(&[], node.inputs()[0].schema()), Ok)?;
     let (source, run_store, pause) =
         (context.input(input)?, context.task.run_store.clone(), context.task.pause.clone());
     let stream = {

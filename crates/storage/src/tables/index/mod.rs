@@ -107,6 +107,9 @@ pub struct RefreshInfo {
     /// The [`STATISTICS_RULES`] under which the index was built.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub statistics_rules: u32,
+    /// What was assumed of Parquet files that disagree on a column's type.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub warnings: Vec<String>,
 }
 
 impl RefreshInfo {

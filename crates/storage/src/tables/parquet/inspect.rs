@@ -13,7 +13,7 @@ use parquet::errors::ParquetError;
 
 use super::nans::{self, Nans, ReadBudget};
 use super::splitting::Splitting;
-use super::{as_text, bounds, footer, guarded};
+use super::{as_text, bounds, footer, guarded, mixed_zones};
 use crate::tables::ColumnStatistics;
 use crate::tables::column_names::{find_field, folded, same_name};
 use crate::tables::conversion::needs_a_unit;
@@ -31,6 +31,11 @@ const BATCH_FILES_MAX: usize = 32;
 type FileWithSchema = (Fields, InspectedFile);
 
 pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
+    inspect_after(listing.previous.map(|previous| previous.index.schema.fields()), listing)
+}
+
+/// `before` has the columns of the table's previous version, if there is one.
+fn inspect_after(before: Option<&Fields>, listing: &TableFiles) -> Result<InspectedTable, Failure> {
     // On a refresh, unchanged files take their blocks and statistics from the previous index.
     let known = previous_schemas(listing)?;
     let reuse = |entry: &FileEntry| {
@@ -50,9 +55,15 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
     let (schemas, files): (Vec<Fields>, Vec<InspectedFile>) =
         reused.into_iter().filter_map(|reused| reused.or_else(|| inspected.next())).unzip();
 
-    let fields = match listing.declared {
-        Some(declared) => check_declared(declared, listing, &schemas, &files)?,
-        None => unify(listing, &schemas, &files)?,
+    let (fields, warnings) = match listing.declared {
+        Some(declared) => (check_declared(declared, listing, &schemas, &files)?, Vec::new()),
+        None => {
+            let mut fields = unify(listing, &schemas, &files)?;
+            let columns = Vec::from_iter(listing.files.iter().map(|file| &*file.path).zip(&schemas));
+            let warnings =
+                mixed_zones::settle(&mut fields, before, &columns, |at, name| !is_all_null(&files[at], name));
+            (fields, warnings)
+        }
     };
     // The previous statistics are in the previous types, so a column that changes type forces a full inspection.
     let was_otherwise = |field: &Field| {
@@ -60,14 +71,14 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
         previous.is_some_and(|(_, previous)| previous.data_type() != field.data_type())
     };
     if !known.is_empty() && fields.iter().any(was_otherwise) {
-        return inspect(&TableFiles { previous: None, ..*listing });
+        return inspect_after(before, &TableFiles { previous: None, ..*listing });
     }
     let mut numbers = HashMap::new();
     let schema_ids = schemas.iter().map(|schema| {
         let next = numbers.len() as u32;
         *numbers.entry(schema).or_insert(next)
     });
-    Ok(InspectedTable { fields, files, dialects: Dialects::default(), schema_ids: schema_ids.collect() })
+    Ok(InspectedTable { fields, files, dialects: Dialects::default(), schema_ids: schema_ids.collect(), warnings })
 }
 
 /// For each schema that an unchanged file has, reads one such file's footer.

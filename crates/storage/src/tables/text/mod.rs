@@ -35,6 +35,7 @@ mod sql_forms;
 mod survey;
 mod syntax;
 mod time_forms;
+mod time_patterns;
 mod unknown_members;
 
 pub use self::column::cells_of;
@@ -44,6 +45,7 @@ pub use self::inspect::inspect;
 pub use self::json_columns::JsonColumns;
 pub use self::rereading::reread_file;
 pub use self::sql_forms::parse_integer;
+pub use self::time_patterns::TimeReading;
 
 /// The most columns that are inferred, which is as many as a spreadsheet has. It bounds the memory for indexing.
 const COLUMNS_MAX: usize = 16_384;

@@ -1,7 +1,8 @@
 //! Rewrites dates and times, as people and spreadsheets write them, in ISO 8601's form.
 
-use chrono::format::{Parsed, StrftimeItems, parse_and_remainder};
-use chrono::{Month, NaiveDate, Weekday};
+use chrono::{FixedOffset, Month, NaiveDate, Weekday};
+
+use super::time_patterns::TimeReading;
 
 /// What a date or a timestamp is if the day comes first, if the month does, and if the year does. One whose form shows
 /// its order, such as `2026/1/2` or `2 Jan 2026`, is the same in all three.
@@ -12,14 +13,12 @@ pub fn date_readings(text: &str) -> [Option<String>; 3] {
 
 /// The text as a `strftime` pattern reads it. A pattern for a date also reads one that a time of day follows.
 pub fn by_pattern(text: &str, pattern: &str) -> Option<String> {
-    let mut parsed = Parsed::new();
-    let rest = parse_and_remainder(&mut parsed, text, StrftimeItems::new(pattern)).ok()?;
-    match (parsed.to_datetime(), parsed.to_naive_datetime_with_offset(0)) {
-        (Ok(instant), _) => rest.is_empty().then(|| instant.to_rfc3339()),
-        (_, Ok(local)) => rest.is_empty().then(|| local.to_string()),
-        // Part of a time, such as an hour with no AM or PM, must not be dropped.
-        _ if parsed.hour_mod_12().is_some() => None,
-        _ => with_clock(parsed.to_naive_date().ok()?, rest),
+    let reading = TimeReading::new(text, pattern).filter(|it| !it.lacks_half_of_day())?;
+    match reading.time()? {
+        (time, _) if !reading.has_clock() => with_clock(time.date(), reading.rest),
+        _ if !reading.rest.is_empty() => None,
+        (time, Some(offset)) => Some(time.and_local_timezone(FixedOffset::east_opt(offset)?).single()?.to_rfc3339()),
+        (time, None) => Some(time.to_string()),
     }
 }
 

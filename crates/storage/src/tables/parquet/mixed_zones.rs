@@ -1,0 +1,63 @@
+//! The type of a column that holds instants in some files, and dates or local times in others.
+//!
+//! Invariant: a new file never turns the column from one kind into the other. In a query's time zone, that would move the
+//! hours and days of all the older rows.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
+
+use crate::tables::column_names::find_field;
+use crate::tables::types::{counterpart, sql_type_name};
+
+/// One file's path and columns.
+pub(super) type FileColumns<'a> = (&'a str, &'a Fields);
+
+/// Gives each such column among the widened `fields` the kind that it had `before`, or else that of its first file. Returns a
+/// warning for each. `has_values` says whether the file at a position has any value in a column.
+pub(super) fn settle(
+    fields: &mut [Field],
+    before: Option<&Fields>,
+    files: &[FileColumns],
+    has_values: impl Fn(usize, &str) -> bool,
+) -> Vec<String> {
+    let schemas: HashSet<&Fields> = files.chunk_by(|a, b| a.1 == b.1).map(|alike| alike[0].1).collect();
+    let settle = |field: &mut Field| {
+        let (name, wide) = (field.name().clone(), field.data_type().clone());
+        let kind_in = |schema: &Fields| Some(with_kinds_of(&wide, find_field(schema, &name)?.1.data_type()));
+        schemas.iter().filter_map(|schema| kind_in(schema)).find(|kind| *kind != wide)?;
+        let kinds = files.iter().enumerate().filter_map(|(position, (path, schema))| {
+            Some((path, kind_in(schema).filter(|_| has_values(position, &name))?))
+        });
+        let (_, first) = kinds.clone().next()?;
+        let is_mixed = kinds.clone().any(|(_, kind)| kind != first);
+        field.set_data_type(before.filter(|_| is_mixed).and_then(kind_in).unwrap_or(first));
+        let (path, other) = kinds.clone().find(|(_, kind)| kind != field.data_type())?;
+        let [own, other] = [field.data_type(), &other].map(sql_type_name);
+        Some(format!(
+            "the column {name} is {own}, but {path} has it as {other}, so such files' times are read as in UTC; choose \
+             its type with --schema"
+        ))
+    };
+    let may_have_times = |it: &&mut Field| it.data_type().is_temporal() || it.data_type().is_nested();
+    fields.iter_mut().filter(may_have_times).filter_map(settle).collect()
+}
+
+/// `wide`, with no zone wherever `model` has a date or a local time.
+fn with_kinds_of(wide: &DataType, model: &DataType) -> DataType {
+    use DataType::{Date32, List, Map, Struct, Timestamp};
+    let within = |wide: &FieldRef, model: &FieldRef| {
+        Arc::new(Field::clone(wide).with_data_type(with_kinds_of(wide.data_type(), model.data_type())))
+    };
+    match (wide, model) {
+        (Timestamp(unit, _), Date32 | Timestamp(_, None)) => Timestamp(*unit, None),
+        (List(item), List(other)) => List(within(item, other)),
+        (Map(entry, is_sorted), Map(other, _)) => Map(within(entry, other), *is_sorted),
+        (Struct(members), Struct(others)) => {
+            let settle = |it| within(it, counterpart(it, members, others).map_or(it, |position| &others[position]));
+            Struct(members.iter().map(settle).collect())
+        }
+        _ => wide.clone(),
+    }
+}
