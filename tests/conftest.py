@@ -18,7 +18,7 @@ from support.folders import in_memory_if_roomy
 from support.oracle import Oracle
 from support.tables import Tables
 
-pytest_plugins = ["runner.durations", "runner.failures", "runner.lanes", "runner.scheduling"]
+pytest_plugins = ["runner.durations", "runner.failures", "runner.known_bugs", "runner.lanes", "runner.scheduling"]
 
 Maker = Callable[[Path], Tables]
 

@@ -1,0 +1,13 @@
+# A large id in a file that is not yet sampled is left out of estimates by ids
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of folders and estimates
+- **Tests:** `tests/sql/test_hostile_estimates.py::test_a_large_id_in_a_new_file_is_not_left_out_of_an_estimate_by_ids`
+
+**How it showed.** The job stopped at 9.02 million ± 0.07 for 9.9.
+
+**Cause.** The census knows the largest key only of the files that it has seen. (By reading.)
+
+**Tried.** Nothing yet.

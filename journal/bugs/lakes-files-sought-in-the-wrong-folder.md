@@ -1,0 +1,14 @@
+# A Delta table below a folder with `%` in its name, or an Iceberg table with distant metadata, has its files called gone
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of outside formats
+- **Tests:** `tests/sql/test_lake_specs.py::test_an_iceberg_metadata_file_may_be_outside_its_table`, `tests/sql/test_lake_specs.py::test_a_delta_tables_path_may_have_a_percent_sign`
+
+**How it showed.** The error advised restoring files that were there.
+
+**Cause.** Listed names become URLs with no escaping. A metadata file in another folder called `metadata` is taken for a moved table. (By
+reading.)
+
+**Tried.** Nothing yet.

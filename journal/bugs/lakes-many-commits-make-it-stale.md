@@ -1,0 +1,13 @@
+# A small Iceberg table gives old answers for a minute once it has had 1,000 commits
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of outside formats
+- **Tests:** `tests/sql/test_lake_specs.py::test_a_small_iceberg_table_is_followed_for_every_query`
+
+**How it showed.** A count after an append was 1 for 2.
+
+**Cause.** Metadata files count towards the limit of 1,000. (By reading.)
+
+**Tried.** Nothing yet.

@@ -1,0 +1,13 @@
+# The page reports a cancelled `CREATE TABLE` as a query that matched nothing
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of the web page
+- **Tests:** none yet
+
+**How it showed.** It did not say that no table was made.
+
+**Cause.** Not traced.
+
+**Tried.** Nothing yet.

@@ -1,0 +1,13 @@
+# The page says that records are left out for any warning
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of the web page
+- **Tests:** none yet
+
+**How it showed.** A warning about a header gave "but some records are left out".
+
+**Cause.** `Job.tsx` and `Result.tsx` take any warning for an omission. (By reading.)
+
+**Tried.** Nothing yet.

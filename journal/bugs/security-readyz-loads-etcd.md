@@ -1,0 +1,13 @@
+# A caller with no token can load etcd through `/readyz`, and windows, logs and outputs count against no quota
+
+- **Status:** open
+- **Class:** 4
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a review of the code
+- **Tests:** none yet
+
+**How it showed.** By reading.
+
+**Cause.** Each request to `/readyz` reads the metadata store. (By reading.)
+
+**Tried.** Nothing yet.

@@ -1,0 +1,13 @@
+# A sink can commit a window to Kafka twice, if its node dies just after a commit and Kafka later forgets the offset
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a review of the documents
+- **Tests:** none yet
+
+**How it showed.** [The guarantees](../../docs/guarantees.md) list it as an assumption.
+
+**Cause.** Only the committed offset says that the window was sent. (By reading.)
+
+**Tried.** Nothing yet.

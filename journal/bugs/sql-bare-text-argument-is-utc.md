@@ -1,0 +1,13 @@
+# In a query's time zone, a function reads a bare text argument as UTC
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of ordinary files and functions
+- **Tests:** `tests/sql/test_everyday_values.py::test_an_origin_in_bare_text_is_a_local_time`, `tests/sql/test_everyday_values.py::test_hours_since_bare_text_are_from_a_local_time`
+
+**How it showed.** In Tokyo, `date_bin` with the origin `'2026-01-01 00:00'` gave days of UTC.
+
+**Cause.** DataFusion casts a function's literal arguments on the spot, so the pass that applies the zone never saw the cast. (By reading.)
+
+**Tried.** Nothing yet.

@@ -1,0 +1,13 @@
+# A `RANGE` frame that ends past its type's limit takes in the rows with NULL keys
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of SQL
+- **Tests:** `tests/sql/test_exact_rows.py::test_a_frame_near_the_limit_of_a_type_has_no_null_keys`
+
+**How it showed.** Over `TINYINT`s, a count was 3 for 2.
+
+**Cause.** On overflow DataFusion takes the partition's edge. (By reading.)
+
+**Tried.** Nothing yet.

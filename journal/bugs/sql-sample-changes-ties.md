@@ -1,0 +1,13 @@
+# A sample, or `--blocking`, changes which tied rows an exact answer has
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of SQL
+- **Tests:** `tests/sql/test_exact_rows.py::test_a_sample_changes_no_exact_answer`, `tests/sql/test_exact_rows.py::test_a_blocking_run_gives_the_same_answer`
+
+**How it showed.** A top 3 with ties differed between two tables of the same rows.
+
+**Cause.** The plan within keys gives its groups in canonical order, and the plan of one stage in hash order. (By reading.)
+
+**Tried.** Nothing yet.

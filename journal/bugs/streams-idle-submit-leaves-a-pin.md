@@ -1,0 +1,13 @@
+# A submit that starts no job stops its stream's retention for an hour
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of streams, and one of the operator's tools
+- **Tests:** `tests/streams/test_odd_batches.py::test_a_submit_that_starts_no_job_does_not_stop_the_retention`, `tests/faults/test_recovery_steps.py::test_a_submit_that_starts_no_job_keeps_no_record`
+
+**How it showed.** After a named query was submitted twice, records with a retention of 5 s were still there after 150 s.
+
+**Cause.** The planner pins the stream for the new job's id before the name is looked at. (By reading.)
+
+**Tried.** Nothing yet.

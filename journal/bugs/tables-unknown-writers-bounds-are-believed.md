@@ -1,0 +1,13 @@
+# Wrong Parquet bounds from a writer that is not known to be bad give a wrong exact answer
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a tester of the documented limits
+- **Tests:** `tests/sql/test_doubtful_files.py::test_bounds_that_the_rows_contradict_give_no_wrong_answer`
+
+**How it showed.** With one value hidden by its footer, `max(x) WHERE x < 1100000` was 7777777.
+
+**Cause.** Bounds are believed unless their writer is listed, and are never checked against rows. (By reading.)
+
+**Tried.** Nothing yet.

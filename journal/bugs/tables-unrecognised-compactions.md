@@ -1,0 +1,13 @@
+# Rows count twice during a folder's compaction that changes a value, copies one file, is under way at `table add`, or is in a large partition
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new, in `6bb287f8`
+- **Found by:** a review of the documents
+- **Tests:** none yet
+
+**How it showed.** [The guide to tables](../../docs/tables.md#compactions) admits it.
+
+**Cause.** A compaction is recognised by guesses, each of which has limits. (By reading.)
+
+**Tried.** Nothing yet.
