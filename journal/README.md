@@ -230,6 +230,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 442 [Four slow queries](442-four-slow-queries.md)
 - 540 [The last retry, and the size of the front end](540-the-last-retry.md)
 - 541 [The slowest queries again, and where the SQL goals stand](541-the-slowest-queries-again.md)
+- 640 [One order for a window's peers](640-one-order-for-peers.md)
+- 641 [Conversions that nobody wrote](641-conversions-that-nobody-wrote.md)
 
 ## Tests and audits
 

@@ -1,6 +1,6 @@
 # `--format csv` marks local times as UTC
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of a first week's work
@@ -8,6 +8,9 @@
 
 **How it showed.** A local 05:15 was written as `05:15:00Z`, and read back as midnight.
 
-**Cause.** The CSV copied the JSON's text, which writes both types alike. (By reading.)
+**Cause.** The CSV copied the JSON's text, which writes both types alike.
 
-**Tried.** Nothing yet.
+**Fix.** `started` names the query's zone. If there is one, the command's CSV and tables write a `TIMESTAMP`, or a list of them, with no
+`Z`. See [journal 641](../641-conversions-that-nobody-wrote.md).
+
+**Cost.** None. The `Z` stays in UTC, in JSON's events, inside structs, and in the web page's download.

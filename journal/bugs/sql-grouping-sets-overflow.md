@@ -1,6 +1,6 @@
 # Grouping sets of over 64 keys merge groups
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of SQL
@@ -8,6 +8,8 @@
 
 **How it showed.** Seventy sets gave 205 rows for 210.
 
-**Cause.** A set's id is shifted out of a `u64`. (By reading.)
+**Cause.** A set's id is shifted out of a `u64`.
 
-**Tried.** Nothing yet.
+**Fix.** Sets whose ids would need over 64 bits are refused by name.
+
+**Cost.** Such a query must be written as a union.

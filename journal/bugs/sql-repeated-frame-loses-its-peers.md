@@ -1,6 +1,6 @@
 # A second use of a query turns the `RANGE` frame of `first_value` into `ROWS`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of SQL
@@ -8,6 +8,8 @@
 
 **How it showed.** A count was 3,622 for 3,749.
 
-**Cause.** The rewrite that settles a repeated plan's order replaced the frame. (By reading.)
+**Cause.** The rewrite that settles a repeated plan's order replaced the frame.
 
-**Tried.** Nothing yet.
+**Fix.** No frame or `ORDER BY` is rewritten any more. See [journal 640](../640-one-order-for-peers.md).
+
+**Cost.** None.

@@ -1,13 +1,16 @@
 # One Parquet file with zoned times moves the hours and days of a table's other files
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of a first week's work
-- **Tests:** `tests/api/test_first_week.py::test_a_zoned_file_does_not_move_other_files_times`
+- **Tests:** `tests/api/test_first_week.py::test_a_zoned_file_does_not_move_other_files_times`, `tests/sql/test_mixed_zones.py::test_the_older_files_decide_whatever_their_names`
 
 **How it showed.** In New York, an old 10:00 became 05:00.
 
-**Cause.** Dates and local times were widened to the zoned type, and their numbers read as UTC. (By reading.)
+**Cause.** Dates and local times were widened to the zoned type, and their numbers read as UTC.
 
-**Tried.** Nothing yet.
+**Fix.** The column keeps the kind that it had in the table's previous version, or else that of its first file (`parquet/mixed_zones.rs`).
+Files of the other kind are read as in UTC, and a warning names one. See [journal 641](../641-conversions-that-nobody-wrote.md).
+
+**Cost.** The index stores the warning, from format 6. In a query's zone, the hours of the other kind's files are still by UTC.

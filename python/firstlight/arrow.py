@@ -141,6 +141,8 @@ def from_frame(frame: Frame) -> pa.Table:
         for field, values in zip(table.schema, [*(it for _, it in pandas_frame.items()), *levels], strict=True):
             if values.dtype == object:
                 _refuse_narrowed(field.name, field.type, values.dropna())
+            elif values.dtype.name == "category" and values.dtype.categories.dtype == object:
+                _refuse_narrowed(field.name, field.type.value_type, values.dtype.categories)
     else:
         _refuse_polars_objects(frame)
         table = pa.RecordBatchReader.from_stream(frame).read_all()
@@ -169,6 +171,11 @@ def _refuse_narrowed(name: str, type_: pa.DataType, values: Iterable[Any]) -> No
         for value in values:
             if loss := _loss(type_, value):
                 raise TypeError(f"the column {name} {loss}")
+    elif pa.types.is_integer(type_) or pa.types.is_floating(type_):
+        kinds = {type(it).__name__ for it in values if it is not None}
+        # Arrow would make a number of a boolean, and an integer of a float of 16 bits.
+        if kinds & {"bool", "bool_"} or ("float16" in kinds and len(kinds) > 1):
+            raise TypeError(f"the column {name} mixes {' and '.join(sorted(kinds))}: convert it with .astype(float)")
 
 
 def _loss(type_: pa.DataType, value: object) -> str | None:

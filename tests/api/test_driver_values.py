@@ -5,6 +5,7 @@ import subprocess
 import time
 from contextlib import suppress
 
+import numpy as np
 import pandas as pd
 import psycopg
 import pytest
@@ -143,12 +144,12 @@ def test_set_local_lasts_for_the_statements_of_its_message(cluster, case):
 MIXED = {
     "category_of_time_and_number": pd.Series([dt.datetime(2026, 1, 1), 45000], dtype="category"),
     "category_of_date_and_time": pd.Series([dt.date(2026, 1, 1), dt.datetime(2026, 1, 2, 12)], dtype="category"),
+    "half_float_and_integer": pd.Series([np.float16(1.5), 2049], dtype=object),
     "control": pd.Series([dt.datetime(2026, 1, 1), 45000], dtype=object),
 }
 
 
 @pytest.mark.parametrize("case", MIXED)
-@known_bug("clients-mixed-categories-are-altered")
 def test_a_frames_values_are_kept_or_refused(db, case):
     with suppress(TypeError):
         db.upload_table("mixed", pd.DataFrame({"at": MIXED[case]}))

@@ -63,13 +63,11 @@ INSTANTS = [("2026-01-01T02:00:00Z",), ("2026-01-03T02:00:00Z",)]
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
-@known_bug("sql-zone-moves-a-continued-table")
 def test_a_continued_table_has_the_same_instants_in_any_zone(cluster, tmp_path, name, suffix):
     table = continued(cluster, tmp_path, name, "TIMESTAMP", suffix)
     assert values(cluster, f'SELECT "at" FROM {table} ORDER BY id', time_zone=NEW_YORK) == INSTANTS
 
 
-@known_bug("sql-zone-moves-a-continued-table")
 def test_a_continued_table_has_the_right_local_days(cluster, tmp_path, name):
     table = continued(cluster, tmp_path, name, "TIMESTAMP", "parquet")
     days = values(cluster, f'SELECT "at"::DATE FROM {table} ORDER BY id', time_zone=NEW_YORK)
@@ -132,7 +130,6 @@ OLD = [(datetime(2026, 1, 1, 2), "2026-01-01 02:00"), (date(2026, 1, 1), "2026-0
 
 
 @pytest.mark.parametrize(("old", "expected"), OLD, ids=["timestamp", "date"])
-@known_bug("tables-zoned-file-moves-the-others")
 def test_a_zoned_file_does_not_move_other_files_times(tmp_path, old, expected):
     rows, said = local_time_of_the_old_row(tmp_path, old, datetime(2026, 1, 2, 2, tzinfo=UTC))
     assert rows == [{"v": expected}] or said
@@ -151,12 +148,10 @@ def read_back(text: str) -> datetime:
     return datetime.fromisoformat(row["local_time"])
 
 
-@known_bug("clients-csv-marks-local-times-as-utc")
 def test_a_local_time_in_csv_is_not_called_utc(cluster):
     assert read_back(cluster.run("sql", LOCAL, time_zone=NEW_YORK, format="csv")) == datetime(2026, 1, 1, 5, 15)
 
 
-@known_bug("clients-csv-marks-local-times-as-utc")
 def test_a_csv_export_reads_back_with_the_same_hours(cluster, tmp_path):
     (tmp_path / "export.csv").write_text(cluster.run("sql", LOCAL, time_zone=NEW_YORK, format="csv"))
     sql = "SELECT hour(local_time) AS hour FROM t"

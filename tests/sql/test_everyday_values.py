@@ -54,13 +54,11 @@ def days_of(series):
     ],
 )
 @pytest.mark.parametrize("kind", ["DATE", pytest.param("TIMESTAMP", id="control")])
-@known_bug("sql-range-loses-its-last-step")
 def test_a_range_has_every_step_before_its_stop(ask, kind, start, stop, step, days):
     check(ask(days_of(f"range({kind} '{start}', {kind} '{stop}', INTERVAL '{step}')")), days)
 
 
 @pytest.mark.parametrize("stop", ["2026-03-31", pytest.param("2026-04-06", id="control")])
-@known_bug("sql-range-loses-its-last-step")
 def test_a_report_by_weeks_counts_every_scan(ask, stop):
     sql = f"""SELECT count(*) FROM range(DATE '2026-03-02', DATE '{stop}', INTERVAL 1 WEEK) AS weeks(monday)
               JOIN t ON v >= monday AND v < monday + INTERVAL 1 WEEK"""
@@ -74,7 +72,6 @@ WEIGHTS = "".join(f'{{"id": {n}, "attrs": "{{\\"kg\\": {kg}}}"}}\n' for n, kg in
     ("condition", "ids"), [("> 2.5", ["1"]), ("< 2.5", ["3", "4"]), ("BETWEEN 2.5 AND 3.5", ["1", "2"])]
 )
 @pytest.mark.parametrize("kg", ["attrs ->> 'kg'", pytest.param("(attrs ->> 'kg')::DOUBLE", id="control")])
-@known_bug("sql-text-is-rounded-beside-a-decimal")
 def test_text_is_not_rounded_for_a_comparison(ask, kg, condition, ids):
     answer = ask(f"SELECT id FROM t WHERE {kg} {condition} ORDER BY id", WEIGHTS, "t.jsonl")
     check(answer, ids, or_says=None if "::" in kg else "cast|VARCHAR")
@@ -89,13 +86,11 @@ def test_text_is_not_rounded_for_a_comparison(ask, kg, condition, ids):
     ],
 )
 @pytest.mark.parametrize("function", ["to_timestamp", pytest.param("strptime", id="control")])
-@known_bug("sql-pattern-drops-part-of-a-time")
 def test_to_timestamp_keeps_all_that_its_pattern_read(ask, function, text, pattern, time):
     check(ask(f"SELECT {function}('{text}', '{pattern}')"), [time], or_says="%" if function != "strptime" else None)
 
 
 @pytest.mark.parametrize("fraction", [".%f", pytest.param("%.f", id="control")])
-@known_bug("sql-pattern-drops-part-of-a-time")
 def test_a_date_format_keeps_the_order_of_fractions(ask, fraction):
     scans = column("02/01/2026 03:04:05.25", "02/01/2026 03:04:05.9")
     answer = ask("SELECT v FROM t ORDER BY v", scans, date_format=f"%d/%m/%Y %H:%M:%S{fraction}")
@@ -103,7 +98,6 @@ def test_a_date_format_keeps_the_order_of_fractions(ask, fraction):
 
 
 @pytest.mark.parametrize("pattern", ["%Y-%m-%d %H:%M:%S %Z", pytest.param(None, id="control")])
-@known_bug("sql-pattern-drops-part-of-a-time")
 def test_a_date_format_does_not_drop_the_zone(ask, pattern):
     scans = column("2026-01-21 09:00:00 America/New_York", "2026-01-21 10:00:00 Europe/Berlin")
     answer = ask("SELECT v FROM t ORDER BY id", scans, date_format=pattern)
@@ -115,27 +109,23 @@ INSTANTS = column("2026-03-01T23:00:00Z", "2026-03-02T14:00:00Z")
 
 @pytest.mark.parametrize("function", ["date_bin", "time_bucket"])
 @pytest.mark.parametrize("kind", ["", pytest.param("TIMESTAMP", id="control")])
-@known_bug("sql-bare-text-argument-is-utc")
 def test_an_origin_in_bare_text_is_a_local_time(ask, kind, function):
     sql = f"SELECT {function}(INTERVAL '1 day', v, {kind} '2026-01-01 00:00') AS day, count(*) FROM t GROUP BY day"
     check(ask(sql, INSTANTS, **TOKYO), ["2026-03-01T15:00:00Z,2"])
 
 
 @pytest.mark.parametrize("function", ["date_sub", pytest.param("date_diff", id="control")])
-@known_bug("sql-bare-text-argument-is-utc")
 def test_hours_since_bare_text_are_from_a_local_time(ask, function):
     check(ask(f"SELECT {function}('hour', '2026-03-02 00:00', v) FROM t ORDER BY id", INSTANTS, **TOKYO), ["8", "23"])
 
 
 @pytest.mark.parametrize("function", ["to_timestamp", pytest.param("strptime", id="control")])
-@known_bug("sql-conversions-mix-utc-and-local")
 def test_text_with_an_offset_is_the_instant_that_it_names(ask, function):
     sql = f"SELECT id FROM t WHERE v = {function}('2026-03-02 08:00:00 +0900', '%Y-%m-%d %H:%M:%S %z')"
     check(ask(sql, INSTANTS, **TOKYO), ["1"])
 
 
 @pytest.mark.parametrize("form", ["to_date({})", pytest.param("CAST({} AS DATE)", id="control")])
-@known_bug("sql-conversions-mix-utc-and-local")
 def test_the_date_of_text_is_the_one_that_is_written(ask, form):
     check(ask("SELECT " + form.format("'2026-03-02T08:00:00+09:00'"), **TOKYO), ["2026-03-02"])
 
@@ -143,7 +133,6 @@ def test_the_date_of_text_is_the_one_that_is_written(ask, form):
 @pytest.mark.parametrize(
     "time", ["from_unixtime(1767211200, 'Asia/Tokyo')", pytest.param("to_timestamp(1767211200)", id="control")]
 )
-@known_bug("sql-conversions-mix-utc-and-local")
 def test_one_value_has_one_hour(ask, time):
     rows, said = ask(f"SELECT hour(x), strftime(x, '%-H'), hour(x::TIMESTAMP) FROM (SELECT {time} AS x)")
     assert len(set(rows[0].split(","))) == 1 if rows else "from_unixtime" in said, rows or said

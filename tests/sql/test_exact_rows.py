@@ -74,12 +74,10 @@ SELECT count(*) AS n FROM (SELECT * FROM w EXCEPT SELECT * FROM w WHERE day >= 0
         "last_value(parcels) OVER (PARTITION BY depot ORDER BY day)",
     ],
 )
-@known_bug("sql-window-differs-at-each-use")
 def test_a_correlated_subquery_finds_every_row_of_a_window(both, call):
     both.check(LOOKUP.format(call))
 
 
-@known_bug("sql-window-differs-at-each-use")
 def test_the_greatest_total_of_a_with_query_is_one_of_its_totals(both):
     both.check(GREATEST.format("sum(weight) OVER (PARTITION BY depot)"))
 
@@ -93,7 +91,6 @@ def test_the_greatest_total_of_a_with_query_is_one_of_its_totals(both):
         "string_agg(parcels::VARCHAR, ',') OVER (PARTITION BY depot, day)",
     ],
 )
-@known_bug("sql-window-differs-at-each-use")
 def test_a_with_query_has_the_same_rows_at_each_use(both, call):
     both.check(LACKING.format(call), "SELECT 0 AS n")
 
@@ -124,7 +121,6 @@ PLACES = f"""WITH places AS (
     ],
     ids=["twice", "correlated", "row_number", "unnest", "string_agg", "array_agg"],
 )
-@known_bug("sql-repeated-query-loses-its-order")
 def test_a_subquerys_order_holds(both, sql):
     both.check(sql)
 
@@ -144,7 +140,6 @@ def check_first_damage(both, condition: str) -> None:
     both.check(ours, FIRST_DAMAGE.format("damaged IGNORE NULLS", condition))
 
 
-@known_bug("sql-repeated-frame-loses-its-peers")
 def test_a_frame_keeps_its_peers_when_used_twice(both):
     check_first_damage(both, "WHERE id <= (SELECT max(id) FROM w)")
 
@@ -163,7 +158,6 @@ def check_paths(both, condition: str) -> None:
 @pytest.mark.parametrize(
     "condition", [r"regexp_matches(path, '\\')", r"regexp_matches(path, 'in\\b')", r"regexp_matches(path, '^in[\\]')"]
 )
-@known_bug("sql-regex-backslash-becomes-an-escape")
 def test_a_pattern_matches_a_backslash(both, condition):
     check_paths(both, condition)
 
@@ -188,7 +182,6 @@ def check_frame(both, amount: str, is_preceding: bool) -> None:
 
 
 @pytest.mark.parametrize("is_preceding", [True, False])
-@known_bug("sql-frame-of-months")
 def test_a_frame_of_a_month_has_its_rows_at_a_months_end(both, is_preceding):
     check_frame(both, "1 MONTH", is_preceding)
 
@@ -207,7 +200,6 @@ def check_near_the_limit(both, key: str) -> None:
         both.check(sql.format(key), sql.format("v::INT"))
 
 
-@known_bug("sql-frame-past-its-type")
 def test_a_frame_near_the_limit_of_a_type_has_no_null_keys(both):
     check_near_the_limit(both, "v")
 
@@ -291,15 +283,18 @@ IN_ORDER = "SELECT {} AS v UNION ALL SELECT id FROM scans WHERE id IN (2, 10) OR
     ("sql", "parameters", "expected"),
     [
         ("SELECT 2.7::int, current_schema()", [], [3]),
-        (ABOVE_ALL.format("%s"), ["1.239"], [True]),
         (IN_ORDER.format("%s"), ["3"], [2, 3, 10]),
         ("SELECT sqrt(2::real) = %s", ["1.4142135623730951"], [True]),
     ],
-    ids=["catalog", "all", "union", "sqrt"],
+    ids=["catalog", "union", "sqrt"],
 )
 @known_bug("sql-parameters-and-rare-forms-differ")
 def test_on_the_postgres_port(postgres, sql, parameters, expected):
     assert postgres(sql, *parameters) == expected
+
+
+def test_a_parameter_under_all_is_not_rounded(postgres):
+    assert postgres(ABOVE_ALL.format("%s"), "1.239") == [True]
 
 
 def test_control_with_literals(postgres):
@@ -336,7 +331,6 @@ def check_profile(wide, columns: int) -> None:
     wide.check(f"SELECT grouping(c0) AS g, c0, c1, count(*) AS n FROM wide GROUP BY GROUPING SETS ({sets})")
 
 
-@known_bug("sql-grouping-sets-overflow")
 def test_seventy_keys_give_their_groups_or_are_refused(wide):
     with suppress(RefusedError):
         check_profile(wide, 70)

@@ -7,7 +7,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from support import streams
-from support.bugs import known_bug
 from support.events import final
 from support.live_stream import record, send, stream
 
@@ -15,7 +14,6 @@ NEW_YEAR_S = int(datetime(2026, 1, 1, tzinfo=UTC).timestamp())
 
 
 @pytest.mark.parametrize("zone", ["UTC", None], ids=["history_of_instants", "control"])
-@known_bug("sql-zone-moves-a-continued-table")
 def test_a_time_zone_does_not_move_the_records_that_continue_a_table(tmp_path, zone):
     """Both sides have one record an hour, whose id is its hour."""
     (tmp_path / "history").mkdir()
@@ -30,7 +28,6 @@ def test_a_time_zone_does_not_move_the_records_that_continue_a_table(tmp_path, z
 
 
 @pytest.mark.parametrize("member", ["zipCode", "zipcode"], ids=["another_case", "control"])
-@known_bug("sql-continued-table-loses-values")
 def test_a_structs_members_continue_a_table_in_any_case(tmp_path, member):
     (tmp_path / "history").mkdir()
     history = {"ts": pa.array([NEW_YEAR_S], pa.timestamp("s")), "dest": [{"country": "FR", member: "75001"}]}
@@ -46,7 +43,6 @@ def test_a_structs_members_continue_a_table_in_any_case(tmp_path, member):
 
 
 @pytest.mark.parametrize("old_id", [1.0, 1], ids=["history_of_floats", "control"])
-@known_bug("sql-continued-table-loses-values")
 def test_a_history_that_cannot_hold_the_streams_values_is_refused(tmp_path, old_id):
     """pandas writes a column of integers with a gap as DOUBLE."""
     (tmp_path / "history").mkdir()
@@ -59,3 +55,22 @@ def test_a_history_that_cannot_hold_the_streams_values_is_refused(tmp_path, old_
         added = cluster.firstlight.attempt("table", "add", "scans", tmp_path / "history", **options)
         if "give it one type" not in added.stderr:
             assert streams.rows(cluster, "SELECT count(DISTINCT id) AS n FROM scans") == [{"n": 101}]
+
+
+def test_nested_times_are_not_moved_and_a_later_float_rounds_nothing(tmp_path):
+    (history := tmp_path / "history").mkdir()
+    at = datetime(2026, 1, 1, tzinfo=UTC)
+    pq.write_table(pa.table({"ts": [at], "id": [1], "legs": [[{"leftAt": at}]]}), history / "a.parquet")
+    with stream(tmp_path) as cluster:
+        schema = "ts TIMESTAMP, id BIGINT, legs STRUCT(leftat TIMESTAMP)[]"
+        cluster.run("stream", "create", "live", schema=schema, time="ts", lateness="1s")
+        sent = {"ts": "2026-01-03", "id": 2**60 + 1, "legs": [{"leftAt": "2026-01-03T02:00:00Z"}]}
+        streams.post(cluster.api, "live", [sent])
+        streams.wait_for_records(cluster, "live", 1)
+        cluster.add_table("scans", history, stream="live", cut_over="2026-01-02 00:00:00")
+        found = final(cluster.sql("SELECT legs FROM scans ORDER BY ts", time_zone="Asia/Tokyo"))["rows"]
+        assert found[1]["legs"] == sent["legs"]
+
+        pq.write_table(pa.table({"ts": [at], "id": [2.0]}), history / "b.parquet")
+        done = cluster.firstlight.attempt("sql", "SELECT id FROM scans", cluster=cluster.urls)
+        assert "would round" in done.stderr

@@ -85,7 +85,7 @@ use self::planning::constants::Constants;
 pub use self::planning::derivation::Derivation;
 use self::planning::{forms, sizing};
 pub use self::receipt::plan_receipt;
-pub use self::statement::{CatalogStatement, InnerQuery};
+pub use self::statement::{CatalogStatement, InnerQuery, query_within};
 
 /// Lists the tables that a query mentions, each once and in lower case, so that the caller can fetch them.
 ///

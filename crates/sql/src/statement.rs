@@ -58,6 +58,15 @@ impl CatalogStatement {
     }
 }
 
+/// The query of a `CREATE` or an `EXPLAIN`. Any other text is returned as it is.
+pub fn query_within(sql: String) -> String {
+    match CatalogStatement::may_be(&sql).then(|| CatalogStatement::parse(&sql)) {
+        Some(Ok(CatalogStatement::Create { query, .. })) => query.in_place,
+        Some(Ok(CatalogStatement::Explain(query))) => query,
+        _ => sql,
+    }
+}
+
 /// Fails if `sql` has a second statement.
 pub(crate) fn refuse_several(sql: &str) -> Result<()> {
     if sql.trim_end().trim_end_matches(';').contains(';') { Words::of(sql).map(drop) } else { Ok(()) }

@@ -128,7 +128,7 @@ pub struct Started {
     /// The job's chunks, if a receipt was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanReceipt>,
-    /// Says so if a receipt was asked for, and its `plan` has been lost.
+    /// Says so if a receipt was asked for, and its `plan` has been lost, or if a continuous query has an outdated meaning.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
 }

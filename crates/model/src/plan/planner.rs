@@ -44,8 +44,8 @@ pub enum SqlEdition {
     /// A timestamp as text has no `T`, `GROUP BY ALL` ignores uncorrelated subqueries, a percentile of a
     /// `DECIMAL(38,0)` is a decimal, and `ANY` of an empty list is always false.
     Second,
-    /// A pattern matches a backslash, a `range` of dates has its last step, text is not rounded for a comparison, and
-    /// functions that read text as a time keep all of it.
+    /// A pattern matches a backslash, a `range` of dates has its last step, text is not rounded for a comparison,
+    /// functions that read text as a time keep all of it, and a frame's end does not overflow.
     Third,
 }
 

@@ -3,11 +3,15 @@
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::expr::WindowFunctionParams;
-use datafusion::logical_expr::{ExprSchemable, WindowFrameBound};
+use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, WindowFrameBound, WindowFrameUnits, cast};
 
+use super::casts::HUGEINT;
+use super::peer_order::calls_of;
 use super::zones::ticks_in_a_second;
+use crate::semantics::rewrite::rewrite_expressions;
 
 /// Makes a bare number count days over dates, and refuses one over times, where Arrow would count months. Rounds an
 /// offset that is finer than the key towards the inside of the frame, which then has the same rows.
@@ -39,6 +43,38 @@ pub(super) fn fit_offsets(window: &mut WindowFunctionParams, schema: &DFSchema) 
         }
     }
     Ok(())
+}
+
+/// Widens an integer key to which a frame adds an offset. On an overflow DataFusion takes the partition's edge, which may lie
+/// beyond the rows whose key is NULL. This must run before DataFusion's coercion.
+pub(super) fn widen_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let widened = plan.transform_up_with_subqueries(|node| {
+        let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
+        let has_offset = |call: &&WindowFunction| {
+            let frame = &call.params.window_frame;
+            [&frame.start_bound, &frame.end_bound]
+                .iter()
+                .any(|it| !it.is_unbounded() && **it != WindowFrameBound::CurrentRow)
+                && frame.units == WindowFrameUnits::Range
+        };
+        let keys = calls_of(window).filter(has_offset).filter_map(|call| call.params.order_by.first());
+        let keys = Vec::from_iter(keys.map(|key| key.expr.clone()));
+        // The calls of one node share a sort, so all of them get the wider key.
+        let widen = |mut expr: Expr, schema: &DFSchema| {
+            let Expr::WindowFunction(call) = &mut expr else { return Ok(expr) };
+            let own = call.params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut call.params.partition_by);
+            for key in own.filter(|key| keys.contains(key)) {
+                match key.get_type(schema)? {
+                    DataType::Int64 | DataType::UInt64 => *key = cast(std::mem::take(key), HUGEINT),
+                    narrow if narrow.is_integer() => *key = cast(std::mem::take(key), DataType::Int64),
+                    _ => {}
+                }
+            }
+            Ok(expr)
+        };
+        rewrite_expressions(node, widen).map(Transformed::yes)
+    });
+    Ok(widened?.data)
 }
 
 /// Rounds an interval, if it has a time of day.

@@ -123,12 +123,15 @@ fn parameter_in(expr: &Expr) -> (Option<&str>, Option<&DataType>) {
     }
 }
 
-/// The values from which `expr` picks its own.
+/// The values from which `expr` picks its own, and those that it compares in places where DataFusion infers nothing.
 fn choices_in(expr: &Expr) -> Vec<&Expr> {
     match expr {
         Expr::Case(case) => {
-            case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(AsRef::as_ref).collect()
+            let arms = case.when_then_expr.iter().flat_map(|(when, then)| [when, then]);
+            arms.chain(&case.expr).chain(&case.else_expr).map(AsRef::as_ref).collect()
         }
+        Expr::Between(Between { expr: value, .. }) => vec![value],
+        Expr::InList(test) => vec![&test.expr],
         Expr::ScalarFunction(call) if ["coalesce", "nvl", "nullif", "greatest", "least"].contains(&call.name()) => {
             call.args.iter().collect()
         }

@@ -20,7 +20,7 @@ use super::forms::{asof, distinct_on, table_functions};
 use super::optimizer::OPTIMIZER;
 use super::{
     aggregates, arithmetic, backslashes, checks, compared_text, continued, conversion, correlation, count_distinct,
-    folding, group_by_all, hashes, json_casts, literal_arguments, lone_subquery, long_decimals, offsets,
+    folding, frames, group_by_all, hashes, json_casts, literal_arguments, lone_subquery, long_decimals, offsets,
     ordered_aggregates, ordering, parsed_times, peer_order, plan_limits, query_zone, set_operations, times,
     timestamp_text,
 };
@@ -79,6 +79,7 @@ const RULES: &[(SqlEdition, Rule)] = &[
     (First, |plan, it| ordering::keep_visible_sorts(plan, true, &it.names)),
     (First, |plan, it| correlation::simplify(plan, &it.names)),
     (First, |plan, _| aggregates::match_grouping_with_keys(plan)),
+    (Third, |plan, _| frames::widen_keys(plan)),
     (Third, |plan, _| literal_arguments::spell_out_casts(plan)),
     // DataFusion's types. From here on every cast is in the plan, and no type changes.
     (First, |plan, _| Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())),

@@ -270,6 +270,11 @@ fn key_sets(sets: &GroupingSet, keys: &[Expr], id_type: &DataType) -> Result<Vec
     for set in sets {
         let included: Vec<bool> = keys.iter().map(|key| set.contains(&key)).collect();
         let repeats = numbered.iter().filter(|earlier| earlier.included == included).count() as u64;
+        if keys.len() > repeats.leading_zeros() as usize {
+            return Err(Error::refusal(
+                "GROUPING SETS or a ROLLUP can have at most 64 keys, or fewer if a set is repeated; use a UNION ALL of several",
+            ));
+        }
         let id = included.iter().fold(repeats, |id, &included| id << 1 | u64::from(!included));
         numbered.push(KeySet { included, id: ScalarValue::UInt64(Some(id)).cast_to(id_type)? });
     }

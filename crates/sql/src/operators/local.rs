@@ -17,6 +17,7 @@ use super::cardinality::Cardinality;
 use super::in_memory::{rows_in, scan_of};
 use super::limits::MAX_BYTES;
 use super::scan_filter::ScanFilter;
+use super::window::months;
 use super::{
     BlockScan, Expression, Grouping, Morsel, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput,
     Sink, WindowKernels, delegate, keys_of, repeats, shared_partition_keys, with_inputs,
@@ -250,8 +251,9 @@ pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatc
         (_, [input]) if let Some(window) = WindowKernels::of(plan) => {
             window.run(input, Order::of_peers(plan)?.as_ref())
         }
-        (_, [input]) if let Some(peers) = Order::of_peers(plan)? => {
-            delegate::run(plan, vec![peers.first(input, usize::MAX)?])
+        (LogicalPlan::Window(window), [input]) => {
+            let rows = Order::of_peers(plan)?.map_or(Ok(input.clone()), |peers| peers.first(input, usize::MAX))?;
+            if months::are_in(plan) { months::run(window, &rows) } else { delegate::run(plan, vec![rows]) }
         }
         (LogicalPlan::Union(_), _) => {
             // One branch may carry intervals. The rows of the others get NULLs in their place.

@@ -264,7 +264,11 @@ impl<'a> Session<'a> {
             // A planning error is ignored here. It is reported later, when the query has its values.
             let stand_in = |index| given(index).map_or_else(|| format!("${}", index + 1), null);
             let sql = statement.bind(&Vec::from_iter((0..parameters.len()).map(stand_in)))?.sql;
-            planned = self.runner().jobs.parameter_types(&self.caller.user, sql).await.unwrap_or_default();
+            let sql = tokio::task::spawn_blocking(|| firstlight_sql::query_within(sql)).await.unwrap_or_default();
+            planned = match self.runner().jobs.parameter_types(&self.caller.user, sql).await {
+                Err(failure) if failure.is_retryable() => return Err(failure.into()),
+                inferred => inferred.unwrap_or_default(),
+            };
         }
         for (index, pg_type) in parameters.iter_mut().enumerate() {
             let planned = planned.get(&format!("${}", index + 1)).map(|sql_type| Type::of(sql_type));

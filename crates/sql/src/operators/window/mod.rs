@@ -8,6 +8,7 @@
 mod aggregates;
 mod frames;
 mod kernels;
+pub(super) mod months;
 mod rank_filter;
 mod streamed;
 

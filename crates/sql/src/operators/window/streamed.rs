@@ -25,6 +25,7 @@ use firstlight_compute::runs::RunStore;
 use futures::StreamExt;
 
 use super::aggregates::ROWS_IN_AN_UPDATE;
+use super::months;
 use crate::error::Result;
 use crate::operators::delegate::{Delegated, SESSION};
 use crate::operators::sizes::take;
@@ -42,6 +43,9 @@ impl StreamedWindow {
     /// Prepares for rows with the columns of `sample`. Returns `None` if a function needs its whole partition at once,
     /// other than for a plain total.
     pub(crate) fn new(plan: &LogicalPlan, sample: &RowBatch) -> Result<Option<StreamedWindow>> {
+        if months::are_in(plan) {
+            return Ok(None);
+        }
         let (delegated, mut found) = (Delegated::new(plan, vec![sample.slice(0, 0)])?, None);
         let is_filtered = |expr: &Expr| Ok(matches!(expr, Expr::WindowFunction(call) if call.params.filter.is_some()));
         let has_filter = plan.expressions().iter().any(|expr| expr.exists(is_filtered).unwrap_or(true));
