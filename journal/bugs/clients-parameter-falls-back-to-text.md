@@ -11,4 +11,5 @@
 **Cause.** Every error of inference is swallowed, and the parameter becomes text. Inference does not look inside a `CREATE`, and lacks
 several places. (By reading.)
 
-**Tried.** Nothing yet.
+**Tried.** Inference now looks inside a `CREATE` and before `BETWEEN` and `IN`. A missing table or a passing fault fails the `Parse`. Left are a
+unit that is a parameter, as in `date_part(?, at)`, a union's branch and `lag`'s default. Those need values to be bound in the syntax tree.

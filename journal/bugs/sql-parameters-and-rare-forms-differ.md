@@ -11,4 +11,5 @@ in DuckDB.
 
 **Cause.** Not traced.
 
-**Tried.** Nothing yet.
+**Tried.** The parameter under `ALL` is no longer rounded, since [no compared text is](sql-text-is-rounded-beside-a-decimal.md). The rest has not
+been tried.

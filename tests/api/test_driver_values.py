@@ -86,8 +86,10 @@ UNTYPED = {
 }
 
 
-@pytest.mark.parametrize("case", UNTYPED)
-@known_bug("clients-parameter-falls-back-to-text")
+UNIT_AS_A_PARAMETER = pytest.param("date_part", marks=known_bug("clients-parameter-falls-back-to-text"))
+
+
+@pytest.mark.parametrize("case", [UNIT_AS_A_PARAMETER if case == "date_part" else case for case in UNTYPED])
 def test_jdbcs_timestamp_keeps_its_time_of_day(cluster, db, tmp_path, case):
     (tmp_path / "hours.csv").write_text("at,n\n" + "".join(f"2026-01-01 {it:02}:00:00,{it}\n" for it in range(24)))
     db.upload_table("hours", tmp_path / "hours.csv")
@@ -105,7 +107,6 @@ def test_jdbcs_timestamp_keeps_its_time_of_day(cluster, db, tmp_path, case):
 
 
 @cases("create_table")
-@known_bug("clients-parameter-falls-back-to-text")
 def test_an_untyped_number_is_not_rounded(cluster, case):
     with session(cluster) as connection:
         connection.execute("CREATE OR REPLACE TABLE charges AS SELECT 0.10::DECIMAL(10,2) AS charge")

@@ -261,12 +261,14 @@ impl<'a> Session<'a> {
         self.charge_with(bytes)?;
         let mut planned = HashMap::new();
         if statement.kind != StatementKind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
-            // A planning error is ignored here. It is reported later, when the query has its values.
+            // Most planning errors are ignored here. They are reported later, when the query has its values.
             let stand_in = |index| given(index).map_or_else(|| format!("${}", index + 1), null);
             let sql = statement.bind(&Vec::from_iter((0..parameters.len()).map(stand_in)))?.sql;
             let sql = tokio::task::spawn_blocking(|| firstlight_sql::query_within(sql)).await.unwrap_or_default();
-            planned = match self.runner().jobs.parameter_types(&self.caller.user, sql).await {
-                Err(failure) if failure.is_retryable() => return Err(failure.into()),
+            let inferred = self.runner().jobs.parameter_types(&self.caller.user, sql).await;
+            planned = match inferred.map_err(|failure| (failure.is_retryable(), Error::from(failure))) {
+                // The statement would work once this has passed, but with its parameters as text.
+                Err((is_retryable, error)) if is_retryable || error.code == code::UNDEFINED_TABLE => return Err(error),
                 inferred => inferred.unwrap_or_default(),
             };
         }
