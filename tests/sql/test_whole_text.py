@@ -75,6 +75,7 @@ def test_a_range_of_dates_has_its_last_step(judge, sql):
         ("to_timestamp('2026-11-01T01:30:00-04:00', '%+') = TIMESTAMPTZ '2026-11-01 05:30:00+00'", True),
         ("last_day('2026-03-31 23:00:00-05')", datetime(2026, 3, 31)),
         pytest.param("to_timestamp('86400', '%s')", datetime(1970, 1, 2), id="control"),
+        pytest.param("to_timestamp('02/01/2026', 'DD/MM/YYYY')", datetime(2026, 1, 2), id="control of a template"),
         pytest.param("epoch_ms('1970-01-01 02:00:00+02')", 0, id="control of a count"),
     ],
 )

@@ -23,6 +23,9 @@ use super::times::constant_text;
 use super::zones::{Zone, from_ticks, out_of_range};
 use crate::semantics::rewrite::rewrite_plan;
 
+const TO_TIMESTAMP: [&str; 5] =
+    ["to_timestamp", "to_timestamp_seconds", "to_timestamp_millis", "to_timestamp_micros", "to_timestamp_nanos"];
+
 /// Plans `to_timestamp` as an instant if its patterns read an offset, as `strptime` is.
 #[derive(Debug)]
 pub(super) struct ParsedInstants;
@@ -35,8 +38,7 @@ impl ExprPlanner for ParsedInstants {
                 return plan_err!("from_unixtime() takes no zone. Write to_timestamp(seconds) AT TIME ZONE zone");
             }
             (name, [_, patterns @ ..])
-                if name.starts_with("to_timestamp")
-                    && patterns.iter().filter_map(constant_text).any(reads_an_offset) =>
+                if TO_TIMESTAMP.contains(&name) && patterns.iter().filter_map(constant_text).any(reads_an_offset) =>
             {
                 let mut config = ConfigOptions::new();
                 config.execution.time_zone = Some("UTC".parse()?);
@@ -63,7 +65,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: Option<TimeZone>) -> Result<Expr
     let Expr::ScalarFunction(call) = &expr else { return Ok(expr) };
     let name = call.name();
     let is_text = |argument: &Expr| argument.get_type(schema).is_ok_and(|it| it.is_string());
-    let is_parser = name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_time" | "to_unixtime");
+    let is_parser = TO_TIMESTAMP.contains(&name) || matches!(name, "to_date" | "to_time" | "to_unixtime");
     match (name, &call.args[..]) {
         _ if !is_parser || !call.args.iter().all(is_text) => return Ok(expr),
         ("to_date", [text]) => return Ok(cast(text.clone(), DataType::Date32)),
