@@ -141,7 +141,7 @@ def from_frame(frame: Frame) -> pa.Table:
         for field, values in zip(table.schema, [*(it for _, it in pandas_frame.items()), *levels], strict=True):
             if values.dtype == object:
                 _refuse_narrowed(field.name, field.type, values.dropna())
-            elif values.dtype.name == "category" and values.dtype.categories.dtype == object:
+            elif isinstance(field.type, pa.DictionaryType) and values.dtype.name == "category":
                 _refuse_narrowed(field.name, field.type.value_type, values.dtype.categories)
     else:
         _refuse_polars_objects(frame)
