@@ -49,3 +49,10 @@ def test_the_clients_of_an_ordinary_cluster_cannot_pause_a_job(firstlight, endle
         cluster.add_tables(endless_tables)
         with held_in_scan(0) as pause:
             assert final(cluster.api.run(f"{SQL} {pause}"))["rows"] == EXACT
+    assert "PAUSE_POINTS" not in (cluster.folder / "logs" / "node0.log").read_text()
+
+
+def test_a_node_that_obeys_pause_points_says_so(firstlight, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=1, memory="256MiB") as cluster:
+        log = cluster.folder / "logs" / "node0.log"
+    assert "FIRSTLIGHT_TEST_PAUSE_POINTS is set" in log.read_text()

@@ -5,14 +5,14 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use axum::http::header::RETRY_AFTER;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
 use firstlight_model::Failure;
 use firstlight_model::api::Refusal;
 use firstlight_node::api::SubmitError;
 use serde::de::DeserializeOwned;
 
-use crate::auth::Forbidden;
+use crate::auth::{Forbidden, Unconfirmed};
 
 /// A submit that is refused for overload should come back after about one round of the queued jobs' refreshes.
 const OVERLOAD_RETRY_S: u32 = 5;
@@ -28,6 +28,12 @@ pub(crate) struct Refused {
 impl Refused {
     pub(crate) fn new(status: StatusCode, message: impl Into<String>) -> Refused {
         Refused { status, message: message.into(), retry_after_s: 1 }
+    }
+
+    pub(crate) fn unauthorized() -> Refused {
+        let advice = "the token is missing, wrong or revoked; set FIRSTLIGHT_TOKEN to one from \
+                      `firstlight token create`, or to the one in the cluster's cluster.json";
+        Refused::new(StatusCode::UNAUTHORIZED, advice)
     }
 }
 
@@ -66,10 +72,20 @@ impl From<Forbidden> for Refused {
     }
 }
 
+impl From<Unconfirmed> for Refused {
+    fn from(unconfirmed: Unconfirmed) -> Refused {
+        match unconfirmed {
+            Unconfirmed::Revoked => Refused::unauthorized(),
+            Unconfirmed::Unreachable(failure) => failure.into(),
+        }
+    }
+}
+
 impl IntoResponse for Refused {
     fn into_response(self) -> Response {
         let retry_after = (self.status == StatusCode::TOO_MANY_REQUESTS).then_some([(RETRY_AFTER, self.retry_after_s)]);
-        (self.status, retry_after, Json(Refusal { message: self.message })).into_response()
+        let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        (self.status, retry_after, challenge, Json(Refusal { message: self.message })).into_response()
     }
 }
 

@@ -225,6 +225,7 @@ impl Node {
         wiring.start_upkeep(budget, settings.retention);
         let (api, drainer) = wiring.start_parts(incoming, stream_listings, limits.threads);
 
+        crate::worker::pause_points::warn_if_enabled();
         tracing::info!(
             name = settings.name, %id, url, postgres = postgres_address, build = BUILD, threads = limits.threads,
             "the node is up"

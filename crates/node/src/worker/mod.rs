@@ -23,7 +23,7 @@ mod checkpointer;
 mod data;
 mod driver;
 mod mapper;
-mod pause_points;
+pub(crate) mod pause_points;
 mod prefetcher;
 mod program;
 mod reducer;

@@ -18,6 +18,13 @@ const VARIABLE: &str = "FIRSTLIGHT_TEST_PAUSE_POINTS";
 
 static IS_ENABLED: LazyLock<bool> = LazyLock::new(|| std::env::var_os(VARIABLE).is_some_and(|it| it == "1"));
 
+/// Says in the log if this node obeys pause points.
+pub(crate) fn warn_if_enabled() {
+    if *IS_ENABLED {
+        tracing::warn!("{VARIABLE} is set, so any query can hold its job and probe for files; unset it outside tests");
+    }
+}
+
 /// Where one job pauses on this node.
 pub(super) enum PausePoint {
     /// `between-cuts N`: the node starts one Nth of its chunks, and then waits for the next cut. A cut is made only

@@ -5,4 +5,4 @@
 mod tokens;
 
 pub use self::tokens::new_token;
-pub(crate) use self::tokens::{Caller, Forbidden, Tokens};
+pub(crate) use self::tokens::{Caller, Forbidden, Tokens, Unconfirmed};

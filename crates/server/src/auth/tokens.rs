@@ -5,8 +5,12 @@
 //!
 //! Invariant: no token is stored, only its digest. A revoked token never becomes valid again, since its record stays.
 //!
-//! Every node watches these records, so a request costs no round trip to the store. A revocation takes effect on a
-//! node when its watch delivers the change.
+//! Every node watches these records, so a request that only reads costs no round trip to the store. A watch can lag, so
+//! a change also needs [`Caller::confirm`].
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_model::access::{Grant, NewToken, Role, TokenSummary};
@@ -14,7 +18,8 @@ use firstlight_model::saved::Session;
 use firstlight_model::stored::{self, encode};
 use firstlight_model::{Failure, Fraction};
 use firstlight_node::digest_of;
-use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot};
+use firstlight_storage::meta::{Listing, MetaStore, Put, SharedRead, Snapshot};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, watch};
@@ -30,6 +35,10 @@ const TOKENS_MAX: usize = 10_000;
 
 /// Each unknown token costs a read of the metadata store. This keeps guessing from crowding out jobs' commits.
 const LOOKUPS_AT_ONCE: usize = 4;
+
+/// How long one read of a token's record confirms it, so that a busy sender does not load the metadata store. A
+/// revocation is answered only after this long.
+const CONFIRMATION_LEASE: Duration = Duration::from_millis(500);
 
 /// Makes a token of 128 random bits. It cannot be guessed, so a fast, unsalted digest protects it well enough.
 pub fn new_token() -> String {
@@ -52,7 +61,13 @@ pub(crate) struct Caller {
     pub(crate) intervals: bool,
     /// The key of the token's record, which is watched for a revocation.
     key: String,
-    tokens: watch::Receiver<Snapshot>,
+    tokens: Arc<Tokens>,
+}
+
+/// Why a caller's token was not confirmed.
+pub(crate) enum Unconfirmed {
+    Revoked,
+    Unreachable(Failure),
 }
 
 /// Why a caller may not do something.
@@ -83,12 +98,23 @@ impl Caller {
         may.then_some(()).ok_or_else(|| Forbidden(format!("this job is {owner}'s; ask them, or an administrator")))
     }
 
+    /// Fails if the token's revocation was answered before this call, at any node. Every change must pass this first.
+    pub(crate) async fn confirm(&self) -> Result<(), Unconfirmed> {
+        let shared = self.tokens.confirmations.lock().entry(self.key.clone()).or_default().clone();
+        let read = async {
+            let Some(entry) = self.tokens.meta.get(&self.key).await? else { return Ok(false) };
+            Ok(decode(&entry.value)?.summary.revoked.is_none())
+        };
+        let is_valid = shared.get(CONFIRMATION_LEASE, read).await.map_err(Unconfirmed::Unreachable)?;
+        is_valid.then_some(()).ok_or(Unconfirmed::Revoked)
+    }
+
     /// Returns once the token is revoked. Whatever outlasts a request, such as a stream or a session, must then end.
-    pub(crate) async fn revoked(mut self) {
+    pub(crate) async fn revoked(self) {
         let is_revoked =
             |tokens: &Snapshot| record_in(tokens, &self.key).is_some_and(|it| it.summary.revoked.is_some());
         // The watch ends only when the node is stopping, and that is no revocation.
-        if self.tokens.wait_for(is_revoked).await.is_err() {
+        if self.tokens.watched.clone().wait_for(is_revoked).await.is_err() {
             std::future::pending().await
         }
     }
@@ -97,8 +123,10 @@ impl Caller {
 /// This node's view of the cluster's tokens.
 pub(crate) struct Tokens {
     meta: MetaStore,
-    tokens: watch::Receiver<Snapshot>,
+    watched: watch::Receiver<Snapshot>,
     lookups: Semaphore,
+    /// Whether each token was valid when it was last read, by its key. [`TOKENS_MAX`] bounds this.
+    confirmations: Mutex<HashMap<String, Arc<SharedRead<bool>>>>,
 }
 
 impl Tokens {
@@ -110,14 +138,15 @@ impl Tokens {
                 Grant { user: FIRST_USER.to_owned(), role: Role::Administrator, until_error: None, intervals: false };
             store(&meta, digest, grant).await?;
         }
-        Ok(Tokens { tokens: meta.watch(PREFIX).await?, meta, lookups: Semaphore::new(LOOKUPS_AT_ONCE) })
+        let lookups = Semaphore::new(LOOKUPS_AT_ONCE);
+        Ok(Tokens { watched: meta.watch(PREFIX).await?, meta, lookups, confirmations: Mutex::default() })
     }
 
     /// The holder of `token`. `None` if the token is unknown or revoked.
-    pub(crate) async fn authenticate(&self, token: &[u8]) -> Result<Option<Caller>, Failure> {
+    pub(crate) async fn authenticate(self: &Arc<Self>, token: &[u8]) -> Result<Option<Caller>, Failure> {
         let digest = digest_of(token);
         let key = key_of(&id_of(digest));
-        let watched = || record_in(&self.tokens.borrow(), &key);
+        let watched = || record_in(&self.watched.borrow(), &key);
         let mut record = watched();
         if record.is_none() {
             // The token may have been made a moment ago at another node, and the watch may lag, so ask the store.
@@ -137,15 +166,8 @@ impl Tokens {
             until_error: summary.until_error,
             intervals: summary.intervals,
             key,
-            tokens: self.tokens.clone(),
+            tokens: self.clone(),
         }))
-    }
-
-    /// Asks the store whether a caller's token is revoked. After an outage or a freeze, a node can write again before
-    /// its watch has caught up.
-    pub(crate) async fn is_revoked(&self, caller: &Caller) -> Result<bool, Failure> {
-        let Some(entry) = self.meta.get(&caller.key).await? else { return Ok(true) };
-        Ok(decode(&entry.value)?.summary.revoked.is_some())
     }
 
     /// Makes a token. The reply is the only place where it ever appears.
@@ -155,7 +177,7 @@ impl Tokens {
             let rule = format!("up to {USER_BYTES_MAX} letters, digits and . _ - @");
             return Err(Failure::Permanent(format!("{:?} cannot name a user: use {rule}", grant.user)));
         }
-        if self.tokens.borrow().len() >= TOKENS_MAX {
+        if self.watched.borrow().len() >= TOKENS_MAX {
             return Err(Failure::Permanent(format!("the cluster has made all of its {TOKENS_MAX} tokens")));
         }
         let token = new_token();

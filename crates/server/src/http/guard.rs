@@ -4,14 +4,15 @@
 
 use std::sync::Arc;
 
-use axum::body::{Body, Bytes, HttpBody};
-use axum::extract::{FromRequest, MatchedPath, Request, State};
-use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::body::{Body, HttpBody};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{Method, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use firstlight_model::access::Role;
 use futures::StreamExt;
 
+use super::confirming::run_confirmed;
 use crate::admission::Quotas;
 use crate::admission::connections::Connection;
 use crate::auth::Tokens;
@@ -57,39 +58,23 @@ pub(super) async fn admit(
         Some(token) => tokens.authenticate(token).await?,
         None => None,
     };
-    let Some(caller) = caller else { return Ok(unauthorized()) };
+    let Some(caller) = caller else { return Err(Refused::unauthorized()) };
     if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
         connection.authenticated_as(&quotas, &caller.user)?;
     }
-    let mut is_administration = false;
     if let Some(route) = request.extensions().get::<MatchedPath>()
         && let Some(role) = needed_role(request.method(), route.as_str())
     {
         caller.require(role, &format!("{} {}", request.method(), route.as_str()))?;
-        is_administration = role == Role::Administrator && request.method() != Method::GET;
     }
     let slot = quotas.admit_request(&caller.user)?;
     request.extensions_mut().insert(caller.clone());
-    // The body may come minutes after the head, and the token must still be good then.
+    // A revocation also ends a request whose body is still arriving.
     let has_body = !request.body().is_end_stream();
-    let handle = async {
-        if is_administration {
-            let (head, body) = request.into_parts();
-            let body = match Bytes::from_request(Request::from_parts(head.clone(), body), &()).await {
-                Ok(body) => body,
-                Err(rejection) => return Ok(rejection.into_response()),
-            };
-            if tokens.is_revoked(&caller).await? {
-                return Ok(unauthorized());
-            }
-            request = Request::from_parts(head, body.into());
-        }
-        Ok::<_, Refused>(next.run(request).await)
-    };
     let response = tokio::select! {
         biased;
-        () = caller.clone().revoked(), if has_body => return Ok(unauthorized()),
-        response = handle => response?,
+        () = caller.clone().revoked(), if has_body => return Err(Refused::unauthorized()),
+        response = run_confirmed(caller.clone(), request, next) => response?,
     };
     let is_arrow = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == ARROW_STREAM);
     // A body of unknown length is a stream that outlives its handler. It keeps the request's slot, and ends if the
@@ -122,11 +107,4 @@ fn until_revoked(body: Body, must_abort: bool, revoked: impl Future<Output = ()>
 fn bearer_token(request: &Request) -> Option<&[u8]> {
     let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.as_bytes().split_at_checked("Bearer ".len())?;
     scheme.eq_ignore_ascii_case(b"Bearer ").then_some(token)
-}
-
-pub(super) fn unauthorized() -> Response {
-    let advice = "the token is missing, wrong or revoked; set FIRSTLIGHT_TOKEN to one from `firstlight token create`, \
-                  or to the one in the cluster's cluster.json";
-    let challenge = [(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))];
-    (challenge, Refused::new(StatusCode::UNAUTHORIZED, advice)).into_response()
 }

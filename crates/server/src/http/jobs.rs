@@ -16,7 +16,6 @@ use firstlight_model::access::Role;
 use firstlight_model::api::{Event, Explanation, JobPage, JobSummary, Submission, Submitted};
 use firstlight_model::progress::Progress;
 use firstlight_node::api::{JobHandle, JobsApi};
-use firstlight_sql::CatalogStatement;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::Deserialize;
@@ -26,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use super::json_lines;
 use super::openapi::Rows;
 use crate::admission::Quotas;
-use crate::auth::{Caller, Tokens};
+use crate::auth::Caller;
 use crate::refusal::{Refused, parse};
 
 /// While there is no event, a space is sent this often. JSON parsers skip it, and it tells the client that the node is
@@ -70,7 +69,6 @@ pub(super) struct EventParameters {
 pub(super) async fn submit(
     State(jobs): State<JobsApi>,
     State(quotas): State<Arc<Quotas>>,
-    State(tokens): State<Arc<Tokens>>,
     Extension(caller): Extension<Caller>,
     Query(parameters): Query<EventParameters>,
     headers: HeaderMap,
@@ -83,10 +81,6 @@ pub(super) async fn submit(
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
-    }
-    let may_change_catalog = submission.sql.as_deref().is_some_and(CatalogStatement::may_be);
-    if (submission.program.is_some() || may_change_catalog) && tokens.is_revoked(&caller).await? {
-        return Ok(super::guard::unauthorized());
     }
     let jobs = jobs.in_session(caller.session());
     // If the client hangs up, this future is dropped. That must stop the planning, but not a submit that has begun to
@@ -182,15 +176,11 @@ pub(super) async fn log(State(jobs): State<JobsApi>, Path(id): Path<String>) -> 
 )]
 pub(super) async fn cancel(
     State(jobs): State<JobsApi>,
-    State(tokens): State<Arc<Tokens>>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Response, Refused> {
     let job = find(&jobs, &id).await?;
     caller.require_owner(&job.plan().user)?;
-    if caller.user != job.plan().user && tokens.is_revoked(&caller).await? {
-        return Ok(super::guard::unauthorized());
-    }
     job.cancel().await?;
     Ok(Json(Submitted { job: id }).into_response())
 }

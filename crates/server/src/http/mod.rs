@@ -4,6 +4,7 @@
 //! page's files, which hold no data.
 
 mod cluster;
+mod confirming;
 mod connection;
 mod guard;
 mod jobs;

@@ -13,9 +13,8 @@ use firstlight_model::api::{NewTable, TableSummary};
 use firstlight_model::upload::{UPLOAD_BYTES_MAX, Upload};
 use firstlight_node::api::{AddAttempt, CatalogApi};
 
-use super::guard::unauthorized;
 use crate::admission::Quotas;
-use crate::auth::{Caller, Tokens};
+use crate::auth::Caller;
 use crate::refusal::{Refused, parse};
 
 /// How many abandoned attempts one request may name.
@@ -100,13 +99,9 @@ pub(super) async fn update_sample(
 #[utoipa::path(delete, path = "/v1/tables/{name}", params(("name" = String, Path)), responses((status = NO_CONTENT)))]
 pub(super) async fn drop_table(
     State(catalog): State<CatalogApi>,
-    State(tokens): State<Arc<Tokens>>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
 ) -> Result<Response, Refused> {
-    if tokens.is_revoked(&caller).await? {
-        return Ok(unauthorized());
-    }
     let is_administrator = caller.role == Role::Administrator;
     let is_dropped = match catalog.owner_of(&name).await? {
         Some(owner) if is_administrator || owner == caller.user => catalog.drop_saved(&owner, &name).await?,

@@ -3,6 +3,7 @@
 use axum::http::StatusCode;
 use firstlight_model::Failure;
 
+use crate::auth::Unconfirmed;
 use crate::refusal::Refused;
 
 /// PostgreSQL's own message for a prepared statement that drivers must prepare again.
@@ -117,6 +118,15 @@ impl From<Refused> for Error {
             StatusCode::TOO_MANY_REQUESTS => Self::new(code::CONFIGURATION_LIMIT_EXCEEDED, message),
             StatusCode::SERVICE_UNAVAILABLE => Failure::Transient(message).into(),
             _ => Failure::Permanent(message).into(),
+        }
+    }
+}
+
+impl From<Unconfirmed> for Error {
+    fn from(unconfirmed: Unconfirmed) -> Self {
+        match unconfirmed {
+            Unconfirmed::Revoked => Self::new(code::INVALID_PASSWORD, "the token was revoked"),
+            Unconfirmed::Unreachable(failure) => failure.into(),
         }
     }
 }

@@ -63,7 +63,7 @@ use self::wire::Wire;
 use crate::admission::Quotas;
 use crate::admission::connections::{self, Connection};
 use crate::admission::places::Places;
-use crate::auth::{Caller, Tokens};
+use crate::auth::{Caller, Tokens, Unconfirmed};
 use crate::refusal::Refused;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -141,7 +141,7 @@ impl Server {
         wire.put(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
         tokio::select! {
             outcome = Session::new(&self.backend, wire, &caller, key.0, settings, cancelled).run() => outcome,
-            () = caller.clone().revoked() => Err(Error::new(code::INVALID_PASSWORD, "the token was revoked")),
+            () = caller.clone().revoked() => Err(Unconfirmed::Revoked.into()),
         }
     }
 

@@ -14,6 +14,7 @@ mod etcd;
 mod generations;
 mod lease;
 mod rollback;
+mod shared_read;
 #[cfg(test)]
 mod tests;
 
@@ -36,6 +37,7 @@ use generations::GenerationsSeen;
 pub use generations::{Floor, Generation};
 pub use lease::Lease;
 use rollback::Rollback;
+pub use shared_read::SharedRead;
 
 /// The longest that any call waits for the store.
 const DEADLINE: Duration = Duration::from_secs(2);

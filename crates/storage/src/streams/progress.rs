@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::shared_read::SharedRead;
 use super::{ChunkRows, LEASE, ReaderBackoff, Replay, Stream, decode, heads_prefix};
+use crate::meta::SharedRead;
 use crate::meta::Snapshot;
 use crate::retry::retry_transient;
 

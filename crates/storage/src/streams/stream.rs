@@ -19,8 +19,8 @@ use tokio::sync::watch;
 use super::admissions::Admissions;
 use super::log::Topic;
 use super::progress::PartitionView;
-use super::shared_read::SharedRead;
 use super::{Log, Logs, Stores, StreamEntry, dropped};
+use crate::meta::SharedRead;
 use crate::tables::{JsonColumns, parse_nested_schema};
 
 /// An open stream. Methods that take a column panic if it is out of range.

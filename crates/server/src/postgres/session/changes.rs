@@ -36,6 +36,7 @@ impl Session<'_> {
             let why = format!("cannot run {} in a read-only transaction", tag.trim_end());
             return Err(Error::new(code::READ_ONLY_SQL_TRANSACTION, why));
         }
+        self.caller.confirm().await?;
         let options = self.settings.job_options();
         let start = JobAnswer::start(self.runner(), self.caller.user.clone(), bound.clone(), options, Vec::new());
         let mut answer = self.unless_cancelled(start).await?;
@@ -68,6 +69,9 @@ impl Session<'_> {
     pub(super) async fn end_transaction(&mut self, commit: bool) -> Result<bool> {
         let mut committed = Ok(());
         if commit && self.settings.transaction_state() != TransactionState::Failed && !self.uncommitted.is_empty() {
+            if let Err(unconfirmed) = self.caller.confirm().await {
+                return Box::pin(self.end_transaction(false)).await.and(Err(unconfirmed.into()));
+            }
             committed = self.backend.catalog.commit(&self.caller.user, &self.catalog_session()).await;
             self.uncommitted.retain(|_| committed.is_err());
         }

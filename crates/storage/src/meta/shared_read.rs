@@ -13,7 +13,8 @@ use tokio::sync::Mutex;
 /// When a read began, by both clocks.
 type Began = (Instant, SystemTime);
 
-pub(super) struct SharedRead<T>(Mutex<Option<(Began, Result<T, Failure>)>>);
+/// One value of the metadata store, as it was last read.
+pub struct SharedRead<T>(Mutex<Option<(Began, Result<T, Failure>)>>);
 
 impl<T> Default for SharedRead<T> {
     fn default() -> Self {
@@ -24,11 +25,7 @@ impl<T> Default for SharedRead<T> {
 impl<T: Clone> SharedRead<T> {
     /// The value as it was at most `age_max` before this call. `read` is run only if no other caller's read is recent
     /// enough.
-    pub(super) async fn get(
-        &self,
-        age_max: Duration,
-        read: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
+    pub async fn get(&self, age_max: Duration, read: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
         let (called, called_on) = (Instant::now(), SystemTime::now());
         let mut last = self.0.lock().await;
         match &*last {
