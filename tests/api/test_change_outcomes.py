@@ -276,7 +276,7 @@ def test_an_upload_has_its_files_rows_or_is_refused(cluster, db, tmp_path, name)
     ],
     ids=["reset_all", "qualified_verb", "control"],
 )
-@known_bug("clients-read-only-drops-a-table")
+@known_bug("clients-read-only-drops-a-table", match="no table named guarded")
 def test_a_read_only_transaction_changes_nothing(cluster, statements):
     with session(cluster) as connection, session(cluster) as other:
         other.execute("CREATE OR REPLACE TABLE guarded AS SELECT 1 AS x")
@@ -287,7 +287,7 @@ def test_a_read_only_transaction_changes_nothing(cluster, statements):
 
 
 @cases("refused_at_its_end")
-@known_bug("saved-job-finishes-before-its-change")
+@known_bug("saved-job-finishes-before-its-change", match="'finished' == 'failed'")
 def test_a_job_has_one_ending(cluster, tmp_path, case):
     duckdb.sql(f"COPY (FROM range(3000000) t(id)) TO '{tmp_path}/ids.parquet'")
     cluster.add_table("ids", tmp_path / "ids.parquet")

@@ -33,7 +33,7 @@ def db(cluster):
 
 
 @pytest.mark.parametrize("relation", ["view", "folder", "control"])
-@known_bug("clients-catalog-has-old-types")
+@known_bug("clients-catalog-has-old-types", match=r"\[1, 2\] == \[1, 2.75")
 def test_a_client_that_reads_the_catalog_gets_the_latest_values(cluster, db, tmp_path, relation):
     """A column of whole numbers gains fractions: by a new upload below a view, or by a new Parquet file."""
     if relation == "folder":
@@ -86,7 +86,7 @@ UNTYPED = {
 
 
 @pytest.mark.parametrize("case", UNTYPED)
-@known_bug("clients-parameter-falls-back-to-text")
+@known_bug("clients-parameter-falls-back-to-text", match="assert '16")
 def test_jdbcs_timestamp_keeps_its_time_of_day(cluster, db, tmp_path, case):
     (tmp_path / "hours.csv").write_text("at,n\n" + "".join(f"2026-01-01 {it:02}:00:00,{it}\n" for it in range(24)))
     db.upload_table("hours", tmp_path / "hours.csv")
@@ -104,7 +104,7 @@ def test_jdbcs_timestamp_keeps_its_time_of_day(cluster, db, tmp_path, case):
 
 
 @cases("create_table")
-@known_bug("clients-parameter-falls-back-to-text")
+@known_bug("clients-parameter-falls-back-to-text", match="assert 1 == 0")
 def test_an_untyped_number_is_not_rounded(cluster, case):
     with session(cluster) as connection:
         connection.execute("CREATE OR REPLACE TABLE charges AS SELECT 0.10::DECIMAL(10,2) AS charge")
@@ -122,7 +122,7 @@ def test_an_untyped_number_is_not_rounded(cluster, case):
     ],
     ids=["remove_nulls", "remove_twice", "replace_twice", "control"],
 )
-@known_bug("sql-array-remove-differs")
+@known_bug("sql-array-remove-differs", match=r"assert \[\((None|\[1, 2, None\]|\[1, 0, 2, None\]),")
 def test_postgresqls_array_functions_answer_as_there_or_are_refused(cluster, expression, expected):
     with session(cluster) as connection, suppress(psycopg.Error):
         found = connection.execute(f"SELECT {expression} FROM (VALUES (1), (2), (2), (NULL)) AS t(x)").fetchall()
@@ -130,7 +130,7 @@ def test_postgresqls_array_functions_answer_as_there_or_are_refused(cluster, exp
 
 
 @cases("one_message")
-@known_bug("clients-set-local-is-ignored")
+@known_bug("clients-set-local-is-ignored", match="2026, 3, 8")
 def test_set_local_lasts_for_the_statements_of_its_message(cluster, case):
     script = "SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT (TIMESTAMPTZ '2026-03-08 15:00:00+00')::DATE"
     with session(cluster) as connection:
@@ -148,7 +148,7 @@ MIXED = {
 
 
 @pytest.mark.parametrize("case", MIXED)
-@known_bug("clients-mixed-categories-are-altered")
+@known_bug("clients-mixed-categories-are-altered", match="At index 1 diff|At index 0 diff")
 def test_a_frames_values_are_kept_or_refused(db, case):
     with suppress(TypeError):
         db.upload_table("mixed", pd.DataFrame({"at": MIXED[case]}))
@@ -156,7 +156,7 @@ def test_a_frames_values_are_kept_or_refused(db, case):
 
 
 @pytest.mark.parametrize("value", ["2026-03-09 -04", "2026-03-09 00:00:00-04"], ids=["set_date", "control"])
-@known_bug("clients-set-date-fails")
+@known_bug("clients-set-date-fails", match="Error parsing timestamp")
 def test_jdbcs_date_meets_an_instant(cluster, value):
     """`setDate` sends the first of these texts, with no type."""
     sql = "SELECT count(*) FROM (SELECT TIMESTAMPTZ '2026-03-09 12:00:00+00' AS at) WHERE at >= %s"

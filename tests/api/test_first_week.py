@@ -203,7 +203,7 @@ def rows_exported(cluster: Cluster, folder: Path, name: str, row_group_size: int
     return pq.read_table(output).num_rows
 
 
-@known_bug("tables-large-row-group-is-one-block")
+@known_bug("tables-large-row-group-is-one-block", match="ran out of memory")
 def test_a_file_of_one_row_group_can_be_exported(cluster, tmp_path, name):
     assert rows_exported(cluster, tmp_path, name, ROWS) == ROWS
 
@@ -224,7 +224,7 @@ INDEXES = [pd.date_range("2026-01-01", periods=2), pd.Index(["D001", "D002"])]
 
 
 @pytest.mark.parametrize("index", INDEXES, ids=["dates", "labels"])
-@known_bug("clients-unnamed-index-is-dropped")
+@known_bug("clients-unnamed-index-is-dropped", match="False = index_is_kept_or_missed")
 def test_an_index_of_data_is_kept_or_warned_of(cluster, name, index):
     assert index_is_kept_or_missed(cluster, name, index)
 

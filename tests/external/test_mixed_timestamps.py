@@ -14,7 +14,7 @@ from support.streams import scan
 
 
 @trigger("once-the-brokers")
-@known_bug("streams-history-survey-stops-early")
+@known_bug("streams-history-survey-stops-early", match="150000 == 0")
 def test_a_history_is_surveyed_past_a_brokers_timestamp(tmp_path, triggered):
     """The topic's first message has the broker's timestamp. Then the topic takes producers', and one is an
     hour fast."""

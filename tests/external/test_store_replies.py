@@ -9,7 +9,7 @@ import pytest
 
 from support import s3, streams
 from support.binary import Firstlight
-from support.bugs import known_bug
+from support.bugs import known_bug, repeated
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.faulty_s3 import faulty_s3
@@ -38,7 +38,8 @@ def on_s3(server, tmp_path, **options):
 
 
 @pytest.mark.parametrize("reply", ["no_bucket", "slow_down"], ids=["not_found", "control"])
-@known_bug("streams-passing-404-halts")
+@known_bug("streams-passing-404-halts", match=r"'failed'\) == \(None")
+@repeated(3)
 def test_a_stream_and_its_query_outlive_a_store_that_says_404_for_a_while(s3_server, tmp_path, reply):
     with on_s3(s3_server, tmp_path, nodes=2) as (cluster, proxy):
         api = cluster.api
@@ -87,7 +88,8 @@ CLOCKS = pytest.mark.parametrize("offset_s", [1200, 120], ids=["twenty_minutes",
 
 
 @CLOCKS
-@known_bug("jobs-one-wrong-clock-on-s3")
+@known_bug("jobs-one-wrong-clock-on-s3", match="'state': 'running'")
+@repeated(8)
 def test_one_wrong_clock_holds_up_no_window_on_s3(s3_server, tmp_path, offset_s):
     with machines_on_s3(s3_server, tmp_path) as (apis, set_clock):
         create(apis["a"], "1s", partitions=1, idle="1s")
@@ -107,7 +109,7 @@ def test_one_wrong_clock_holds_up_no_window_on_s3(s3_server, tmp_path, offset_s)
 
 
 @CLOCKS
-@known_bug("jobs-one-wrong-clock-on-s3")
+@known_bug("jobs-one-wrong-clock-on-s3", match="until a batch has its reply")
 def test_one_wrong_clock_stops_no_ingest_on_s3(s3_server, tmp_path, offset_s):
     with machines_on_s3(s3_server, tmp_path) as (apis, set_clock):
         create(apis["a"], "1s", partitions=1)
@@ -122,7 +124,7 @@ def test_one_wrong_clock_stops_no_ingest_on_s3(s3_server, tmp_path, offset_s):
 
 
 @CLOCKS
-@known_bug("jobs-one-wrong-clock-on-s3")
+@known_bug("jobs-one-wrong-clock-on-s3", match="cannot read")
 def test_one_wrong_clock_fails_no_query_on_s3(s3_server, tmp_path, offset_s):
     for number in range(24):
         rows = pa.table({name: range(200_000) for name in "uvwxyz"})
@@ -142,7 +144,7 @@ def test_one_wrong_clock_fails_no_query_on_s3(s3_server, tmp_path, offset_s):
 
 
 @pytest.mark.parametrize("case", ["damaged_reply", "control"])
-@known_bug("tables-damaged-reply-is-cached")
+@known_bug("tables-damaged-reply-is-cached", match="is corrupt")
 def test_a_streams_file_that_s3_once_served_damaged_is_fetched_again(s3_server, tmp_path, case):
     def damage(path: str, content: bytes) -> bytes:
         return (

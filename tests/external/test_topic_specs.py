@@ -89,7 +89,7 @@ def test_a_damaged_avro_message_takes_no_neighbour_with_it(cluster, kafka, regis
 
 
 @pytest.mark.parametrize("milliseconds", [control(0), 2**63 - 1])
-@known_bug("streams-avro-time-becomes-an-error-text")
+@known_bug("streams-avro-time-becomes-an-error-text", match="ERROR: Cast error")
 def test_an_avro_time_is_never_stored_as_an_error_message(cluster, kafka, registry, milliseconds):
     schema = scan_schema(scan_schema()["fields"][0]["type"])
     name = avro_stream(cluster, kafka, [message(registry, schema, 1, depot=milliseconds)])
@@ -99,7 +99,7 @@ def test_an_avro_time_is_never_stored_as_an_error_message(cluster, kafka, regist
 
 
 @pytest.mark.parametrize("is_union", [control(False), True])
-@known_bug("streams-avro-union-is-rejected")
+@known_bug("streams-avro-union-is-rejected", match=r"assert \(\[\], \['its Av")
 def test_a_topic_may_have_a_union_of_records_as_its_schema(cluster, kafka, registry, is_union):
     schema = [scan_schema(), scan_schema("long", "Pickup")] if is_union else scan_schema()
     name = avro_stream(cluster, kafka, [message(registry, schema, id) for id in range(3)])
@@ -108,7 +108,7 @@ def test_a_topic_may_have_a_union_of_records_as_its_schema(cluster, kafka, regis
 
 @pytest.mark.parametrize("limit", [control(1_000_000), 100_000])
 @pytest.mark.parametrize(("windows", "groups"), [(1, 3000), (60, 60)], ids=["one window", "a backlog"])
-@known_bug("sinks-small-message-limit-stalls")
+@known_bug("sinks-small-message-limit-stalls", match="Message size too large")
 def test_a_sink_keeps_within_its_topics_limit(cluster, kafka, limit, windows, groups):
     """No row has 100 bytes. In the backlog, no window has 10,000."""
     topic = f"out{uuid.uuid4().hex[:8]}"

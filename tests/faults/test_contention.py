@@ -20,7 +20,7 @@ import pytest
 from support import data, s3
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
+from support.bugs import known_bug, repeated
 from support.cluster import Cluster, running_cluster
 from support.flaky_proxy import running_flaky_proxy
 from support.processes import cpu_s, kill, memory_bytes, wait_until
@@ -285,7 +285,7 @@ LONG = NOTES.replace("GROUP BY", f"WHERE s.id % 16 = 0 AND {SLOW} GROUP BY")
 @pytest.mark.parametrize(
     "successor", [pytest.param("node1", id="to the new node"), pytest.param("node0", id="control")]
 )
-@known_bug("memory-jobs-wait-in-a-circle")
+@known_bug("memory-jobs-wait-in-a-circle", raises=pytest.fail.Exception, match="neither has ended")
 def test_two_jobs_do_not_wait_for_each_others_memory(tmp_path, tables, successor):
     """A node has room for one of the two. The older is first on node0, and the younger on node1, which joins later. The
     older then loses its coordinator. Its id decides which node succeeds that, so keys are tried until one fits."""
@@ -330,7 +330,8 @@ OLDER = """SELECT depot, count(*) FILTER (WHERE note > lower(depot)) AS n FROM s
 
 
 @pytest.mark.parametrize("is_beside", [pytest.param(True, id="beside"), pytest.param(False, id="control, alone")])
-@known_bug("memory-older-query-fails-for-a-younger")
+@known_bug("memory-older-query-fails-for-a-younger", match="ran out of memory")
+@repeated(2)
 def test_a_query_that_fits_alone_does_not_fail_beside_a_younger_one(tmp_path, tables, is_beside):
     expected = tables.expected(NOTES)
     with cluster_in(tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:
@@ -347,7 +348,9 @@ def test_a_query_that_fits_alone_does_not_fail_beside_a_younger_one(tmp_path, ta
 
 
 @pytest.mark.parametrize("waiting", [pytest.param(36, id="36 jobs wait"), pytest.param(20, id="control, 20 jobs wait")])
-@known_bug("jobs-idle-node-stays-swamped")
+@known_bug("jobs-idle-node-stays-swamped", raises=pytest.fail.Exception, match=r"busy answers \(429")
+@pytest.mark.measured
+@repeated(2)
 def test_an_idle_node_takes_a_query_that_needs_no_store(tmp_path, bucket, tables, waiting):
     with cluster_with(bucket, tmp_path, nodes=1, threads=2, memory="2GiB") as (cluster, proxy):
         tables.add_to(cluster)
@@ -376,7 +379,9 @@ LARGE_STATE = """SELECT n, count(*) AS c, max(h) AS m
 
 
 @pytest.mark.parametrize("at_once", [pytest.param(8, id="eight at once"), pytest.param(2, id="control, two at once")])
-@known_bug("jobs-spills-of-others-fail-a-job")
+@known_bug("jobs-spills-of-others-fail-a-job", match="the state does not fit")
+@pytest.mark.measured(heavy=True)
+@repeated(3)
 def test_jobs_that_fit_alone_wait_for_each_others_spills(tmp_path, tables, at_once):
     expected = tables.expected(LARGE_STATE)
     with cluster_in(tmp_path, nodes=2, threads=2, memory="256MiB", disk="120MiB") as cluster:
@@ -404,7 +409,9 @@ ORDINARY = [
 
 
 @pytest.mark.parametrize("clients", [pytest.param(40, id="forty clients"), pytest.param(4, id="control, four clients")])
-@known_bug("memory-many-queries-pass-the-limit")
+@known_bug("memory-many-queries-pass-the-limit", match=r"<= 1\.25")
+@pytest.mark.measured(heavy=True)
+@repeated(4)
 def test_many_ordinary_queries_keep_within_the_memory(tmp_path, clients):
     reference = data.write_reference(Firstlight(), tmp_path / "tables", 400_000, block_rows=2048)
     with cluster_in(tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:

@@ -54,7 +54,7 @@ def test_a_revoked_administrator_changes_nothing(tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "mistyped"])
-@known_bug("cluster-mistyped-store-founds-another")
+@known_bug("cluster-mistyped-store-founds-another", match="it is ready")
 def test_a_node_with_a_wrong_store_does_not_start(tmp_path, case):
     """The control has the right spelling, and a folder that is not mounted."""
     with (

@@ -114,7 +114,7 @@ def stop_and_start(cluster: Cluster, folder: Path, case: str) -> None:
 
 
 @pytest.mark.parametrize("case", ["control", "moved", "copied"])
-@known_bug("saved-path-is-absolute")
+@known_bug("saved-path-is-absolute", match="cannot (write the output|list)")
 def test_a_running_create_table_outlives_a_move(cluster, tmp_path, case):
     add_numbers(cluster, tmp_path, 1_000_000)
     job = cluster.api.submit(f"CREATE TABLE kept AS SELECT id, {SLOW} AS digits FROM numbers", small_rows=1000)
@@ -127,7 +127,7 @@ def test_a_running_create_table_outlives_a_move(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "moved", "restored"])
-@known_bug("saved-path-is-absolute")
+@known_bug("saved-path-is-absolute", match="cannot be read as it was|accept its removal")
 def test_a_running_query_of_a_saved_table_outlives_a_move(cluster, tmp_path, case):
     add_numbers(cluster, tmp_path, 1_000_000)
     cluster.sql("CREATE TABLE kept AS SELECT id FROM numbers")
@@ -140,7 +140,7 @@ def test_a_running_query_of_a_saved_table_outlives_a_move(cluster, tmp_path, cas
 
 
 @pytest.mark.parametrize("case", ["control", "table"])
-@known_bug("saved-path-is-absolute")
+@known_bug("saved-path-is-absolute", match="False = within")
 def test_a_create_table_waits_for_an_unmounted_store(cluster, tmp_path, case):
     """The control creates a view."""
     store, kind = cluster.folder / "shared" / "store", "VIEW" if case == "control" else "TABLE"
@@ -159,7 +159,7 @@ def test_a_create_table_waits_for_an_unmounted_store(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "lost"])
-@known_bug("jobs-lost-folder-never-spills")
+@known_bug("jobs-lost-folder-never-spills", match="gave up after 8 tries")
 def test_a_nodes_folder_may_be_lost_at_any_time(tmp_path, case):
     """The folder goes while the node is idle. The control restarts the node."""
     spilling = (

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import duckdb
 import pandas as pd
+import psycopg
 import pytest
 
 import firstlight
@@ -46,7 +47,7 @@ def in_place_of(store: Path, other: Path):
 
 
 @pytest.mark.parametrize("case", ["old_copy-table", "old_copy-upload", "old_copy-view", "control-table"])
-@known_bug("store-old-copy-takes-writes")
+@known_bug("store-old-copy-takes-writes", match="is (gone|lost) from the store")
 def test_what_is_saved_while_the_store_is_not_the_real_one_is_refused_or_kept(tmp_path, case):
     fault, kind = case.split("-")
     with running_cluster(Firstlight(), tmp_path, "etcd", nodes=2, **SMALL) as cluster:
@@ -130,7 +131,7 @@ def test_damage_to_a_saved_table_in_the_shared_store_gives_no_other_answer(db, t
 
 @pytest.mark.parametrize("sql", ["FROM t", "CREATE OR REPLACE TABLE t AS SELECT 1 AS x"], ids=["read", "save"])
 @cases("unmounted")
-@known_bug("saved-path-is-absolute")
+@known_bug("saved-path-is-absolute", match="cannot list")
 def test_a_store_that_is_away_for_two_seconds_fails_no_job(tmp_path, sql, case):
     with running_cluster(Firstlight(), tmp_path, "etcd", nodes=2, **SMALL) as cluster, ThreadPoolExecutor() as pool:
         cluster.run("sql", "CREATE TABLE t AS SELECT 1 AS x")
@@ -143,7 +144,7 @@ def test_a_store_that_is_away_for_two_seconds_fails_no_job(tmp_path, sql, case):
 
 
 @cases("node_is_drained")
-@known_bug("saved-drained-drafts-hold-the-quota")
+@known_bug("saved-drained-drafts-hold-the-quota", raises=psycopg.errors.DiskFull, match="no room to save")
 def test_a_temporary_table_ends_with_its_session(tmp_path, case):
     duckdb.sql(f"COPY (SELECT hash(i) AS h FROM range(250000) t(i)) TO '{tmp_path}/numbers.parquet'")
     with running_cluster(Firstlight(), tmp_path, nodes=2, node_options=("--saved-tables", "3MiB"), **SMALL) as cluster:

@@ -51,7 +51,7 @@ def first_ending(api, job: str, case: str) -> str:
 
 
 @pytest.mark.parametrize("case", ["polled", "control"])
-@known_bug("saved-job-finishes-before-its-change")
+@known_bug("saved-job-finishes-before-its-change", match=r"At index \d diff")
 def test_a_statement_that_is_finished_has_made_its_change(cluster, case):
     api, found = cluster.api, []
     for number in range(10):
@@ -63,7 +63,7 @@ def test_a_statement_that_is_finished_has_made_its_change(cluster, case):
 
 
 @pytest.mark.parametrize("second", ["t", "u"], ids=["one_name", "control"])
-@known_bug("saved-job-finishes-before-its-change")
+@known_bug("saved-job-finishes-before-its-change", match="'error', 'finished'")
 def test_a_statement_that_is_refused_is_never_said_to_be_finished(cluster, second):
     """Two users make a table at once."""
     api, found = cluster.api, []

@@ -19,7 +19,7 @@ import pytest
 from support import streams
 from support.api import RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
+from support.bugs import known_bug, repeated
 from support.cluster import Cluster, running_cluster
 from support.live_stream import events, restart_every_node
 from support.machines import SMALL, flip_a_bit
@@ -64,7 +64,7 @@ def copy_of_the_stopped_store(cluster: Cluster) -> Path:
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes")
+@known_bug("store-old-copy-takes-writes", match=r"\(\[1, 2, 3\], None\) ==")
 def test_running_totals_outlive_a_visit_of_an_old_copy_of_the_store(cluster, case):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")
@@ -83,7 +83,7 @@ def test_running_totals_outlive_a_visit_of_an_old_copy_of_the_store(cluster, cas
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes")
+@known_bug("store-old-copy-takes-writes", match="shared store")
 def test_published_windows_outlive_a_visit_of_an_old_copy_of_the_store(cluster, case):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")
@@ -116,7 +116,7 @@ def accept(cluster: Cluster, copy: Path) -> None:
 
 
 @pytest.mark.parametrize("case", ["accepted_copy", "flipped_bit", "control"])
-@known_bug("windows-silent-on-lasting-damage")
+@known_bug("windows-silent-on-lasting-damage", match="'state': 'running'")
 def test_a_query_that_has_lost_its_running_totals_goes_on_or_fails(cluster, case):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")
@@ -143,7 +143,7 @@ def test_a_query_that_has_lost_its_running_totals_goes_on_or_fails(cluster, case
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes")
+@known_bug("store-old-copy-takes-writes", match="is gone")
 def test_what_is_saved_during_a_visit_of_an_old_copy_of_the_store_is_kept_or_refused(cluster, case):
     api = cluster.api
     cluster.sql("CREATE TABLE goals AS SELECT 1 AS n")
@@ -157,7 +157,7 @@ def test_what_is_saved_during_a_visit_of_an_old_copy_of_the_store_is_kept_or_ref
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes")
+@known_bug("store-old-copy-takes-writes", raises=RefusedError, match="there is no job")
 def test_an_earlier_result_outlives_a_visit_of_an_old_copy_of_the_store(tmp_path, case):
     """An ended job moves to the store after a quarter of the retention, and by default after three minutes."""
     with running_cluster(Firstlight(), tmp_path, nodes=1, node_options=("--retention", "80s"), **SMALL) as cluster:
@@ -171,7 +171,7 @@ def test_an_earlier_result_outlives_a_visit_of_an_old_copy_of_the_store(tmp_path
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes")
+@known_bug("store-old-copy-takes-writes", match="cannot list")
 def test_a_stream_that_is_created_during_a_visit_of_an_old_copy_of_the_store_can_be_read(cluster, case):
     api, copy = cluster.api, copy_of_the_stopped_store(cluster)
     with visit(cluster, copy, case):
@@ -188,7 +188,7 @@ def test_a_stream_that_is_created_during_a_visit_of_an_old_copy_of_the_store_can
 
 
 @pytest.mark.parametrize("case", ["running_nodes", "control"])
-@known_bug("windows-lost-after-an-accepted-loss")
+@known_bug("windows-lost-after-an-accepted-loss", match="shared store")
 def test_windows_that_are_published_after_an_accepted_loss_stay(cluster, case):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")
@@ -213,7 +213,7 @@ def test_windows_that_are_published_after_an_accepted_loss_stay(cluster, case):
 
 
 @pytest.mark.parametrize("file", ["windows", "empty", "control"])
-@known_bug("streams-derived-file-is-not-remade")
+@known_bug("streams-derived-file-is-not-remade", match="its checksums")
 def test_a_damaged_file_that_can_be_made_again_is(cluster, file):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")
@@ -234,7 +234,7 @@ def test_a_damaged_file_that_can_be_made_again_is(cluster, file):
 
 
 @pytest.mark.parametrize("case", ["a_moment_behind", "control"])
-@known_bug("streams-store-a-moment-behind")
+@known_bug("streams-store-a-moment-behind", match="the log holds 0 batches")
 def test_a_store_that_goes_back_by_a_moment_loses_no_record_that_the_log_still_holds(cluster, tmp_path, case):
     """As when a file server fails over to its replica."""
     api, store, node, copy = cluster.api, cluster.store_folder, cluster.nodes[0].pid, tmp_path / "copy"
@@ -264,7 +264,9 @@ def test_a_store_that_goes_back_by_a_moment_loses_no_record_that_the_log_still_h
 
 
 @pytest.mark.parametrize("floods", [6, 0], ids=["busy_parser", "control"])
-@known_bug("streams-wait-for-a-parser-is-silence")
+@known_bug("streams-wait-for-a-parser-is-silence", match="the longest wait was")
+@pytest.mark.measured
+@repeated(3)
 def test_a_batch_that_waits_for_a_parser_is_not_taken_for_silence(tmp_path, floods):
     """A load of records that are a minute old never pauses, while another stream's senders keep the node's
     one parser busy."""
@@ -293,7 +295,7 @@ def test_a_batch_that_waits_for_a_parser_is_not_taken_for_silence(tmp_path, floo
 
 
 @pytest.mark.parametrize("case", ["flipped_bit", "control"])
-@known_bug("windows-silent-on-lasting-damage")
+@known_bug("windows-silent-on-lasting-damage", match='"state": "running"')
 def test_a_query_that_needs_a_damaged_file_of_its_stream_says_so(cluster, case):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")

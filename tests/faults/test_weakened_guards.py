@@ -34,7 +34,7 @@ def forbid_ptrace() -> None:
 
 
 @trigger("no-ptrace")
-@known_bug("programs-killed-member-without-ptrace")
+@known_bug("programs-killed-member-without-ptrace", match="'key': '1'.*, where")
 def test_a_killed_member_of_a_pipeline_never_shortens_an_answer(tmp_path, triggered):
     lines = folder_of(tmp_path / "input", {"in.txt": "a\nb\nc\nd\ne\n"})
     mapper = f"sh -c 'if mkdir {tmp_path}/once; then head -n 1; kill -9 $$; fi; cat' | cat"
@@ -51,7 +51,7 @@ def test_a_killed_member_of_a_pipeline_never_shortens_an_answer(tmp_path, trigge
 
 
 @pytest.mark.parametrize("length", [3000, 3_000_000], ids=["control", "long-value"])
-@known_bug("security-cancelled-regex-restarts-a-node")
+@known_bug("security-cancelled-regex-restarts-a-node", match="True = happens")
 def test_a_cancelled_regular_expression_restarts_no_node(tmp_path, length):
     text = f"repeat('a', CASE WHEN id = 7 THEN {length} ELSE 1 END)"
     with guarded(tmp_path, threads=1) as cluster:
@@ -66,7 +66,7 @@ def test_a_cancelled_regular_expression_restarts_no_node(tmp_path, length):
 
 
 @trigger("etcd-lost")
-@known_bug("security-revocation-is-lost-with-etcd")
+@known_bug("security-revocation-is-lost-with-etcd", match="an administrator's again")
 def test_a_revoked_first_token_stays_revoked(tmp_path, triggered):
     """The node starts again with the same settings and the same shared store. It may also refuse to start."""
 

@@ -75,7 +75,7 @@ def total(key, counts):
 
 
 @pytest.mark.parametrize("victims", ["all", "control_one"])
-@known_bug("programs-idle-process-uses-up-attempts")
+@known_bug("programs-idle-process-uses-up-attempts", match="assert .the (mapper|combiner|reducer)")
 def test_a_python_job_outlives_one_killing_of_a_nodes_workers(tmp_path, monkeypatch, victims):
     """No function ever fails, and each process is killed once."""
     (tmp_path / "core_functions.py").write_text(FUNCTIONS)
@@ -97,7 +97,7 @@ def test_a_python_job_outlives_one_killing_of_a_nodes_workers(tmp_path, monkeypa
 
 
 @pytest.mark.parametrize("victim", ["holder", "control_mapper"])
-@known_bug("programs-idle-process-uses-up-attempts")
+@known_bug("programs-idle-process-uses-up-attempts", match="assert .gave up")
 def test_a_program_outlives_the_process_that_holds_its_namespaces(tmp_path, victim):
     """It needs user namespaces. The holder is an idle shell, which each node keeps for as long as the job."""
     body = commands(write_lines(tmp_path / "lines", 300, 100), "sleep 0.02; cut -d ' ' -f 1", "wc -l", reducers=1)

@@ -106,6 +106,9 @@ class Run:
         lines = self.log.read_text(errors="replace").splitlines()
         return [line[:240] for line in lines if NAMES_A_FAILURE.match(line)][:40] or lines[-10:]
 
+    def skips(self) -> list[str]:
+        return [line for line in self.log.read_text(errors="replace").splitlines() if line.startswith("SKIPPED [")]
+
 
 def minutes(seconds: float) -> str:
     return f"{int(seconds) // 60}:{int(seconds) % 60:02}"
@@ -138,6 +141,8 @@ def main() -> int:
     failed = [run for run in runs.values() if results[run.name] == "FAILED"]
     for run in failed:
         print(f"\n{run.name} failed. Its whole output is in {run.log}.", *run.failures(), sep="\n    ")
+    if skips := [line for run in runs.values() for line in run.skips()]:
+        print("\nThis machine could not run these tests, so what they guard is unchecked:", *skips, sep="\n    ")
     print(f"\n{'stage':<14}{'result':<9}{'began':>7}{'took':>7}")
     for stage in planned:
         run = runs.get(stage.name)

@@ -162,7 +162,7 @@ def test_a_compaction_outlives_a_change_of_metadata(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "output_by_polars", "inputs_by_polars"])
-@known_bug("tables-loose-bounds-hide-a-compaction")
+@known_bug("tables-loose-bounds-hide-a-compaction", match=r"'n': 60\d\d")
 def test_a_compaction_is_recognised_whoever_wrote_its_bounds(cluster, tmp_path, case):
     """Polars cuts the bounds of text at 64 bytes, and pyarrow does not."""
 
@@ -199,7 +199,7 @@ def test_adding_a_table_again_takes_no_part_of_a_file_that_is_being_written(clus
 
 
 @pytest.mark.parametrize("case", ["control", "store_fails"])
-@known_bug("tables-unreachable-index-forgets-compactions")
+@known_bug("tables-unreachable-index-forgets-compactions", match="'n': 6900")
 def test_adding_a_table_again_while_its_index_is_out_of_reach_forgets_no_compaction(tmp_path, case):
     folder = tmp_path / "files"
     with running_s3(tmp_path / "s3") as s3, running_flaky_proxy(s3.port) as proxy:
@@ -217,7 +217,7 @@ def test_adding_a_table_again_while_its_index_is_out_of_reach_forgets_no_compact
 
 
 @pytest.mark.parametrize("case", ["control", "same_first_blocks", "few_values"])
-@known_bug("tables-new-rows-pass-for-a-compaction")
+@known_bug("tables-new-rows-pass-for-a-compaction", match=r"assert \[\{'n': (400000|2)\}")
 def test_a_file_with_new_rows_is_not_taken_for_a_compaction(cluster, tmp_path, case):
     if case == "few_values":
         older, new = [pa.table({"id": [1]})] * 2, pa.table({"id": [1, 1]})
@@ -234,12 +234,12 @@ def test_a_file_with_new_rows_is_not_taken_for_a_compaction(cluster, tmp_path, c
 
 
 @pytest.mark.parametrize("case", ["control", "damaged"])
-@known_bug("tables-damaged-index-is-not-remade")
+@known_bug("tables-damaged-index-is-not-remade", match="index")
 def test_a_damaged_index_is_made_again(tmp_path, case):
     with running_cluster(Firstlight(), tmp_path, nodes=1, memory="1GiB") as cluster:
         batches = small_files(cluster, tmp_path / "files", [1000, 1100])
         cluster.down()
-        for index in (cluster.store_folder / "indexes").iterdir() if case == "damaged" else []:
+        for index in filter(Path.is_file, (cluster.store_folder / "indexes").iterdir()) if case == "damaged" else []:
             content = bytearray(index.read_bytes())
             content[len(content) // 2] ^= 1
             index.write_bytes(content)
@@ -249,7 +249,7 @@ def test_a_damaged_index_is_made_again(tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "equals_sign", "hard_link"])
-@known_bug("tables-hidden-file-or-link-counts")
+@known_bug("tables-hidden-file-or-link-counts", match="'n': 2000")
 def test_hidden_files_and_links_are_left_out(cluster, tmp_path, case):
     batches = small_files(cluster, tmp_path, [1000])
     if case == "hard_link":
@@ -260,7 +260,7 @@ def test_hidden_files_and_links_are_left_out(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "checksums"])
-@known_bug("tables-checksum-files-make-it-stale")
+@known_bug("tables-checksum-files-make-it-stale", match="'n': 600")
 def test_a_table_of_600_files_is_compared_with_its_folder_for_every_query(cluster, tmp_path, case):
     batches = [batch(number, 1) for number in range(601)]
     for number, rows in enumerate(batches):

@@ -190,13 +190,13 @@ AS_TEXT = "is text|as text"
         pytest.param(["987", "12500", "45000"], id="control"),
     ],
 )
-@known_bug("tables-amounts-are-ordered-as-text")
+@known_bug("tables-amounts-are-ordered-as-text", match=r"\['[12]'\] == \['3'\]")
 def test_the_greatest_value_is_right_or_has_a_warning(ask, values):
     check(ask("SELECT arg_max(id, v) FROM t", column(*values)), ["3"], or_says=AS_TEXT)
 
 
 @pytest.mark.parametrize("missing", ["0000-00-00", pytest.param("never", id="control")])
-@known_bug("tables-amounts-are-ordered-as-text")
+@known_bug("tables-amounts-are-ordered-as-text", match=r"\['0000-00-00'\] ==")
 def test_a_zero_date_is_named_like_any_other_stray(ask, missing):
     answer = ask("SELECT min(v) FROM t", column("2026-03-02", missing, "2026-03-01", "2026-03-05"))
     check(answer, ["2026-03-01"], or_says=AS_TEXT)
@@ -205,7 +205,7 @@ def test_a_zero_date_is_named_like_any_other_stray(ask, missing):
 @pytest.mark.parametrize(
     ("record", "kg"), [('{"box": {"kg": %s}}\n', "box.kg"), pytest.param('{"kg": %s}\n', "kg", id="control")]
 )
-@known_bug("tables-amounts-are-ordered-as-text")
+@known_bug("tables-amounts-are-ordered-as-text", match=r"\['9'\] ==")
 def test_a_stray_in_nested_json_is_named(ask, record, kg):
     records = "".join(record % value for value in [9, 100, 25, '"8"'])
     check(ask(f"SELECT max({kg}) FROM t", records, "t.jsonl"), ["100"], or_says=AS_TEXT)
@@ -219,7 +219,7 @@ def joined(separator, *lines):
 
 
 @pytest.mark.parametrize("separator", SPACED)
-@known_bug("tables-space-after-commas-stays")
+@known_bug("tables-space-after-commas-stays", match=r"\['0'\] ==")
 def test_a_filter_finds_the_text(ask, separator):
     text = joined(separator, ["id", "event", "kg"], ["1", "delivered", "2.5"], ["2", "sorted", "4"])
     check(ask("SELECT count(*) FROM t WHERE event = 'delivered'", text), ["1"], or_says="space")
@@ -227,7 +227,7 @@ def test_a_filter_finds_the_text(ask, separator):
 
 @pytest.mark.parametrize("item", ["Tape", "Tape, 8 rolls"])
 @pytest.mark.parametrize("separator", SPACED)
-@known_bug("tables-space-after-commas-stays")
+@known_bug("tables-space-after-commas-stays", match='"Box"|4 fields, not 3')
 def test_quotes_after_the_space_are_quotes(ask, separator, item):
     text = joined(separator, ["id", "item", "kg"], ["1", f'"{item}"', "2.5"], ["2", '"Box"', "4"])
     check(ask("SELECT item FROM t ORDER BY id", text), [item, "Box"], or_says="space")
@@ -237,27 +237,27 @@ def test_quotes_after_the_space_are_quotes(ask, separator, item):
     "start", ["date_trunc('month', v)", "date_trunc('month', v::TIMESTAMP)", "date_bin(INTERVAL '1 month', v)"]
 )
 @pytest.mark.parametrize("year", [9999, pytest.param(2200, id="control")])
-@known_bug("sql-far-dates-fail-date-trunc")
+@known_bug("sql-far-dates-fail-date-trunc", match="Cannot cast Date32|out of range")
 def test_an_open_end_has_a_month(ask, year, start):
     answer = ask(f"SELECT {start}::DATE FROM t ORDER BY id", column("2026-03-15", f"{year}-12-31"))
     check(answer, ["2026-03-01", f"{year}-12-01"])
 
 
 @pytest.mark.parametrize("pieces", ['"2"', pytest.param("2", id="control")])
-@known_bug("sql-errors-omit-the-type")
+@known_bug("sql-errors-omit-the-type", match="takes one number")
 def test_a_sum_of_text_says_that_it_is_text(ask, pieces):
     check(ask("SELECT sum(pieces) FROM t", f'{{"pieces": {pieces}}}\n', "t.jsonl"), ["2"], or_says="VARCHAR|text")
 
 
 @pytest.mark.parametrize("records", ["", pytest.param("A,2\n", id="control")])
-@known_bug("sql-errors-omit-the-type")
+@known_bug("sql-errors-omit-the-type", match="takes one number")
 def test_a_sum_of_a_file_with_only_a_header_says_so(ask, records):
     answer = ask("SELECT depot, sum(pieces) FROM t GROUP BY depot", "depot,pieces\n" + records)
     check(answer, ["A,2"] if records else [], or_says="VARCHAR|text|no records")
 
 
 @pytest.mark.parametrize("kind", ["", pytest.param("TIMESTAMP", id="control")])
-@known_bug("sql-errors-omit-the-type")
+@known_bug("sql-errors-omit-the-type", match="failed to match any signature")
 def test_a_series_takes_bare_text_as_its_stop(ask, kind):
     sql = f"SELECT count(*) FROM generate_series(TIMESTAMP '2026-01-01 06:00', {kind} '2026-01-03', INTERVAL 1 DAY)"
     check(ask(sql), ["2"])

@@ -188,7 +188,7 @@ def check_frame(both, amount: str, is_preceding: bool) -> None:
 
 
 @pytest.mark.parametrize("is_preceding", [True, False])
-@known_bug("sql-frame-of-months")
+@known_bug("sql-frame-of-months", match=r"'n': \d+\} was not expected")
 def test_a_frame_of_a_month_has_its_rows_at_a_months_end(both, is_preceding):
     check_frame(both, "1 MONTH", is_preceding)
 
@@ -207,7 +207,7 @@ def check_near_the_limit(both, key: str) -> None:
         both.check(sql.format(key), sql.format("v::INT"))
 
 
-@known_bug("sql-frame-past-its-type")
+@known_bug("sql-frame-past-its-type", match=r"'n': 3\} was not expected")
 def test_a_frame_near_the_limit_of_a_type_has_no_null_keys(both):
     check_near_the_limit(both, "v")
 
@@ -237,7 +237,7 @@ def coded(both):
     ],
     ids=["pattern", "like", "with", "try_cast", "division"],
 )
-@known_bug("sql-guard-is-tested-last")
+@known_bug("sql-guard-is-tested-last", match="Cannot cast string 'n/a'|Divide by zero")
 def test_a_guard_is_tested_first(coded, sql):
     coded.check(sql)
 
@@ -260,12 +260,12 @@ def sampled(both):
     return both
 
 
-@known_bug("sql-sample-changes-ties")
+@known_bug("sql-sample-changes-ties", match=r"assert \[\{'batch'")
 def test_a_sample_changes_no_exact_answer(sampled):
     assert sampled.rows(TIED.format("by_id")) == sampled.rows(TIED.format("unsampled"))
 
 
-@known_bug("sql-sample-changes-ties")
+@known_bug("sql-sample-changes-ties", match=r"assert \[\{'batch'")
 def test_a_blocking_run_gives_the_same_answer(sampled):
     assert sampled.rows(TIED.format("by_id")) == sampled.rows(TIED.format("by_id"), blocking=True)
 
@@ -297,7 +297,7 @@ IN_ORDER = "SELECT {} AS v UNION ALL SELECT id FROM scans WHERE id IN (2, 10) OR
     ],
     ids=["catalog", "all", "union", "sqrt"],
 )
-@known_bug("sql-parameters-and-rare-forms-differ")
+@known_bug("sql-parameters-and-rare-forms-differ", match=r"assert \[(2|False|'10', '2', '3')\] ==")
 def test_on_the_postgres_port(postgres, sql, parameters, expected):
     assert postgres(sql, *parameters) == expected
 
@@ -314,7 +314,7 @@ def test_control_with_literals(postgres):
     ["SELECT band, band < 3 BETWEEN false AND true AS v FROM bands", "SELECT 1 AS v FROM bands GROUP BY ALL"],
     ids=["between", "all"],
 )
-@known_bug("sql-parameters-and-rare-forms-differ")
+@known_bug("sql-parameters-and-rare-forms-differ", match=r"'v': True\} was not expected|1 rows, where 10")
 def test_gives_duckdbs_rows_or_is_refused(both, sql):
     with suppress(RefusedError):
         both.check(sql)
@@ -336,7 +336,7 @@ def check_profile(wide, columns: int) -> None:
     wide.check(f"SELECT grouping(c0) AS g, c0, c1, count(*) AS n FROM wide GROUP BY GROUPING SETS ({sets})")
 
 
-@known_bug("sql-grouping-sets-overflow")
+@known_bug("sql-grouping-sets-overflow", match="205 rows")
 def test_seventy_keys_give_their_groups_or_are_refused(wide):
     with suppress(RefusedError):
         check_profile(wide, 70)

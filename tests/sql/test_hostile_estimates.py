@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
+from support.bugs import known_bug, repeated
 from support.cluster import running_cluster
 from support.landing import ending, exact, write
 
@@ -122,7 +122,8 @@ def test_a_weighted_total_of_groups_leaves_room_for_a_group_that_was_not_sampled
 
 
 @pytest.mark.parametrize("case", ["control", "not_yet_sampled"])
-@known_bug("estimates-large-id-in-a-new-file")
+@known_bug("estimates-large-id-in-a-new-file", match=r"'scans': [89]\d{6}")
+@repeated(3)
 def test_a_large_id_in_a_new_file_is_not_left_out_of_an_estimate_by_ids(cluster, tmp_path, case):
     """Shipments have five scans each. A new file has 900,000 scans whose shipment is 0, for unknown."""
     for number in range(9):
@@ -140,7 +141,8 @@ def test_a_large_id_in_a_new_file_is_not_left_out_of_an_estimate_by_ids(cluster,
 
 
 @pytest.mark.parametrize("case", ["control", "null_dates"])
-@known_bug("estimates-strata-ignore-null-dates")
+@known_bug("estimates-strata-ignore-null-dates", match="380020")
+@repeated(4)
 def test_days_from_blocks_leave_room_for_rows_with_no_date(cluster, tmp_path, case):
     """A log of 30 days with no sample. In three short outages, 0.5% of all the rows got no date."""
     days, has_none = (np.arange(12_000_000) // 400_000 + 20454).astype("int32"), np.zeros(12_000_000, bool)
@@ -191,7 +193,7 @@ def test_an_hour_is_not_called_exact_while_an_unread_block_may_hold_it(cluster, 
     ],
     ids=["control", "cube", "rollup", "join_that_repeats_groups"],
 )
-@known_bug("estimates-cube-does-not-wait")
+@known_bug("estimates-cube-does-not-wait", match="are too wide")
 def test_until_error_waits_for_every_group_with_a_thousandth_of_the_rows(cluster, scans, sql):
     last = ending(cluster, sql, until_error="3%")
     assert last["type"] in ("stopped", "final"), last

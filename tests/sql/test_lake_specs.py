@@ -144,7 +144,7 @@ def test_a_dropped_column_of_an_imported_file_stays_dropped(tmp_path, added):
 
 
 @pytest.mark.parametrize("format_version", [control("2"), "1"])
-@known_bug("lakes-reimported-file-keeps-statistics")
+@known_bug("lakes-reimported-file-keeps-statistics", match=r"\[\{'n': 0\}\] ==")
 def test_a_file_that_is_imported_again_has_its_new_rows(cluster, tmp_path, format_version):
     file, sizes = tmp_path / "today.parquet", set()
     lake = Iceberg(tmp_path, pa.schema({"id": pa.int64()}), **{"format-version": format_version})
@@ -182,7 +182,7 @@ def test_a_table_that_moved_from_delta_to_iceberg_is_not_read_by_its_old_log(tmp
 
 
 @pytest.mark.parametrize("format_version", [control("2"), "1"])
-@known_bug("lakes-sound-iceberg-is-refused")
+@known_bug("lakes-sound-iceberg-is-refused", match="Cannot create partition with name")
 def test_an_iceberg_table_is_read_after_a_partition_field_is_dropped(tmp_path, format_version):
     lake = iceberg(tmp_path, {"id": [1], "depot": ["a"]}, ["depot"], **{"format-version": format_version})
     lake.table.update_spec().remove_field("depot").commit()
@@ -191,7 +191,7 @@ def test_an_iceberg_table_is_read_after_a_partition_field_is_dropped(tmp_path, f
 
 
 @pytest.mark.parametrize("is_dropped", [control(False), True])
-@known_bug("lakes-sound-iceberg-is-refused")
+@known_bug("lakes-sound-iceberg-is-refused", match="Cannot find partition source field")
 def test_an_iceberg_table_is_read_after_a_former_partition_column_is_dropped(tmp_path, is_dropped):
     """A delete by Spark then writes the old spec's manifest again, with the table's present schema in its header."""
     lake = iceberg(tmp_path, {"id": [1], "depot": ["a"]}, ["depot"])
@@ -204,13 +204,13 @@ def test_an_iceberg_table_is_read_after_a_former_partition_column_is_dropped(tmp
 
 
 @pytest.mark.parametrize("name", [control("region"), "région"])
-@known_bug("lakes-sound-iceberg-is-refused")
+@known_bug("lakes-sound-iceberg-is-refused", match="Invalid field name")
 def test_an_iceberg_partition_column_may_have_any_letter(tmp_path, name):
     assert ids_of(iceberg(tmp_path, {"id": [1], name: ["a"]}, [name])) == [(1,)]
 
 
 @pytest.mark.parametrize("precision", [control(8), 9])
-@known_bug("lakes-sound-iceberg-is-refused")
+@known_bug("lakes-sound-iceberg-is-refused", match="Unresolved schema reference")
 def test_two_iceberg_partition_fields_may_have_one_decimal_type(tmp_path, precision):
     """Iceberg's Java library defines a named Avro type once, and refers to it after that."""
     low, high = (pa.array([Decimal("1.50")], pa.decimal128(it, 2)) for it in (9, precision))
@@ -224,7 +224,7 @@ def test_two_iceberg_partition_fields_may_have_one_decimal_type(tmp_path, precis
 
 
 @pytest.mark.parametrize("partition_by", [control([]), ["tenant"]], ids=str)
-@known_bug("lakes-sound-iceberg-is-refused")
+@known_bug("lakes-sound-iceberg-is-refused", match="is malformed")
 def test_an_iceberg_table_may_be_partitioned_by_a_uuid(tmp_path, partition_by):
     scans = pa.table({"id": [1], "tenant": pa.array([uuid.UUID(int=7**45).bytes], pa.uuid())})
     pq.write_table(scans, tmp_path / "old.parquet")
@@ -234,13 +234,13 @@ def test_an_iceberg_table_may_be_partitioned_by_a_uuid(tmp_path, partition_by):
 
 
 @pytest.mark.parametrize("year", [control(1970), 1969])
-@known_bug("lakes-sound-iceberg-is-refused")
+@known_bug("lakes-sound-iceberg-is-refused", match="panicked")
 def test_an_iceberg_partition_may_be_an_instant_before_1970(tmp_path, year):
     assert ids_of(iceberg(tmp_path, {"id": [1], "at": [datetime(year, 6, 1, 0, 0, 0, 500, UTC)]}, ["at"])) == [(1,)]
 
 
 @pytest.mark.parametrize("first_format", [control("2"), "1"])
-@known_bug("lakes-sound-iceberg-is-refused")
+@known_bug("lakes-sound-iceberg-is-refused", match="did not match any variant")
 def test_an_iceberg_table_is_read_after_its_upgrade_to_format_3(tmp_path, first_format):
     """pyiceberg writes no format 3. As in Spark's upgrade, a snapshot of format 1 is left without a sequence number."""
     lake = iceberg(tmp_path, {"id": [1]}, **{"format-version": first_format})
@@ -254,14 +254,14 @@ def test_an_iceberg_table_is_read_after_its_upgrade_to_format_3(tmp_path, first_
 
 
 @pytest.mark.parametrize("folder", [control("logs/scans"), "logs/metadata"])
-@known_bug("lakes-files-sought-in-the-wrong-folder")
+@known_bug("lakes-files-sought-in-the-wrong-folder", match="is gone")
 def test_an_iceberg_metadata_file_may_be_outside_its_table(tmp_path, folder):
     lake = iceberg(tmp_path, {"id": [1]}, **{"write.metadata.path": f"file://{tmp_path}/{folder}"})
     assert answer(local(lake.table.metadata_location)) == [(1,)]
 
 
 @pytest.mark.parametrize("folder", [control("at=03:04"), "at=03%3A04"])
-@known_bug("lakes-files-sought-in-the-wrong-folder")
+@known_bug("lakes-files-sought-in-the-wrong-folder", match="is gone")
 def test_a_delta_tables_path_may_have_a_percent_sign(tmp_path, folder):
     lake = Delta(tmp_path, pa.schema({"id": pa.int64()}))
     lake.append(pa.table({"id": [1]}))
@@ -269,7 +269,7 @@ def test_a_delta_tables_path_may_have_a_percent_sign(tmp_path, folder):
 
 
 @pytest.mark.parametrize("commits", [control(10), 1000])
-@known_bug("lakes-many-commits-make-it-stale")
+@known_bug("lakes-many-commits-make-it-stale", match=r"\[\{'n': 1\}\] ==")
 def test_a_small_iceberg_table_is_followed_for_every_query(cluster, tmp_path, commits):
     lake = iceberg(tmp_path, {"id": [1]})
     table = lake.table

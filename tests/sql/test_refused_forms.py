@@ -1,23 +1,42 @@
 """Valid queries that DuckDB answers, and that are still refused."""
 
+import pytest
+
 from support.bugs import known_bug
 from support.judge import cases
 
 
-@known_bug("sql-rare-forms-refused", raises=AssertionError)
+def refused(sql: str, refusal: str):
+    """Only this refusal is the known bug. Wrong rows, or another error, fail the test."""
+    return pytest.param(sql, marks=known_bug("sql-rare-forms-refused", match=refusal))
+
+
 @cases(
-    small_position="SELECT substr(s, k::SMALLINT) FROM t",
-    negated_length="SELECT -array_length([k]) FROM t",
-    length_as_index="SELECT [k, x][array_length([k, x])] FROM t",
-    column_as_default="SELECT id, lag(k, 1, x) OVER (ORDER BY id) FROM t",
-    column_as_place="SELECT id, nth_value(x, k) OVER (ORDER BY id) FROM t",
-    plain_qualify="SELECT id, sum(x) OVER () FROM t QUALIFY id > 3",
-    bracketed_aggregates="SELECT sum(k - (x - id)) AS a, sum(k - x - id) AS b FROM t",
-    bracketed_windows="SELECT id, sum((id + k) * 2) OVER () AS a, sum(id + k * 2) OVER () AS b FROM t",
-    reused_name="WITH c AS (SELECT 1 AS x) SELECT * FROM (WITH c AS (SELECT 2 AS y) SELECT * FROM c) d, c",
-    narrow_frame="SELECT id, sum(id) OVER (ORDER BY id RANGE BETWEEN 0.7 PRECEDING AND 0.2 PRECEDING) FROM t",
-    median_of_times="SELECT id, median(ts) OVER () FROM t",
-    alias_beside_star="SELECT DISTINCT -k AS x, t.* FROM t ORDER BY -k, id",
+    small_position=refused("SELECT substr(s, k::SMALLINT) FROM t", "'substr' requires Int64"),
+    negated_length=refused("SELECT -array_length([k]) FROM t", "only supports signed numeric"),
+    length_as_index=refused("SELECT [k, x][array_length([k, x])] FROM t", "a call to 'array_element'"),
+    column_as_default=refused("SELECT id, lag(k, 1, x) OVER (ORDER BY id) FROM t", "only support Literal types"),
+    column_as_place=refused("SELECT id, nth_value(x, k) OVER (ORDER BY id) FROM t", "second argument of nth_value"),
+    plain_qualify=refused(
+        "SELECT id, sum(x) OVER () FROM t QUALIFY id > 3", "QUALIFY clause requires window functions"
+    ),
+    bracketed_aggregates=refused(
+        "SELECT sum(k - (x - id)) AS a, sum(k - x - id) AS b FROM t", "duplicate unqualified field name"
+    ),
+    bracketed_windows=refused(
+        "SELECT id, sum((id + k) * 2) OVER () AS a, sum(id + k * 2) OVER () AS b FROM t",
+        "Windows require unique expression names",
+    ),
+    reused_name=refused(
+        "WITH c AS (SELECT 1 AS x) SELECT * FROM (WITH c AS (SELECT 2 AS y) SELECT * FROM c) d, c",
+        "specified more than once",
+    ),
+    narrow_frame=refused(
+        "SELECT id, sum(id) OVER (ORDER BY id RANGE BETWEEN 0.7 PRECEDING AND 0.2 PRECEDING) FROM t",
+        "Invalid window frame",
+    ),
+    median_of_times=refused("SELECT id, median(ts) OVER () FROM t", "'median' failed to match any signature"),
+    alias_beside_star=refused("SELECT DISTINCT -k AS x, t.* FROM t ORDER BY -k, id", "which would be ambiguous"),
 )
 def test_a_valid_query_is_answered(judge, sql):
     judge.check(sql)

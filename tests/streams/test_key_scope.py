@@ -16,7 +16,7 @@ from support.streams import post
 
 
 @trigger("another-user")
-@known_bug("streams-two-users-share-a-key")
+@known_bug("streams-two-users-share-a-key", match=r"\[\(1,\)\] == \[\(2,")
 def test_two_users_batches_with_one_key_are_not_both_acknowledged_and_counted_once(tmp_path, triggered):
     """In the control the second is a true resend, by the same user with another token."""
     with stream(tmp_path, cluster_options=SMALL) as cluster:
@@ -57,7 +57,7 @@ async def send_many(api, batches: int) -> None:
 
 
 @pytest.mark.parametrize("between", [2000, 505_000], ids=["control", "half_a_million"])
-@known_bug("streams-key-is-forgotten-early")
+@known_bug("streams-key-is-forgotten-early", match=r"\[\(2,\)\] == \[\(1,")
 def test_a_resend_before_its_expiry_never_counts_twice(tmp_path, between):
     with stream(tmp_path, partitions=1, cluster_options=SMALL | {"memory": "2GiB"}) as cluster:
         with cluster.api.open("GET", "/v1/streams/s/columns") as reply:

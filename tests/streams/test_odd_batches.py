@@ -70,7 +70,7 @@ def test_one_misdated_record_before_a_pause_does_not_make_a_load_late(tmp_path, 
 
 
 @pytest.mark.parametrize("case", ["followed_by_name", "refused", "control"])
-@known_bug("streams-idle-submit-leaves-a-pin")
+@known_bug("streams-idle-submit-leaves-a-pin", match="records outlive a retention")
 def test_a_submit_that_starts_no_job_does_not_stop_the_retention(tmp_path, case):
     sql = f"SELECT count(*) AS n FROM {SECONDS}"
     with stream(tmp_path, retention="5s") as cluster:
@@ -90,7 +90,7 @@ def test_a_submit_that_starts_no_job_does_not_stop_the_retention(tmp_path, case)
 
 
 @pytest.mark.parametrize("members", [60, 6], ids=["wide_items", "control"])
-@known_bug("streams-sparse-structs-cannot-be-sent")
+@known_bug("streams-sparse-structs-cannot-be-sent", match="too large to log")
 def test_stream_send_stores_lists_of_sparse_structs(tmp_path, members):
     line = json.dumps({"ts": datetime.now(UTC).isoformat(), "items": [{"m1": 1}] * 100}, separators=(",", ":"))
     (tmp_path / "input").write_text(f"{line}\n" * 8000)
@@ -108,7 +108,7 @@ def test_stream_send_stores_lists_of_sparse_structs(tmp_path, members):
 
 
 @pytest.mark.parametrize("encoding", ["latin-1", "utf-8"], ids=["latin_1", "control"])
-@known_bug("streams-rejected-line-loses-bytes")
+@known_bug("streams-rejected-line-loses-bytes", match="assert 1 == 2")
 def test_different_rejected_lines_can_be_told_apart(tmp_path, encoding):
     with stream(tmp_path) as cluster:
         lines = "\n".join(json.dumps({"code": name}, ensure_ascii=False) for name in ("Müller", "Möller"))

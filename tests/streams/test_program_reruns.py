@@ -11,7 +11,7 @@ import pytest
 
 from support import streams
 from support.binary import WITH_PACKAGE
-from support.bugs import known_bug
+from support.bugs import known_bug, repeated
 from support.live_stream import eventually, record, send, stream
 from support.processes import kill
 from support.watching import events
@@ -38,7 +38,8 @@ if __name__ == "__main__":
 
 
 @pytest.mark.parametrize("mapper", ["per_batch", "per_record"], ids=["batches", "control"])
-@known_bug("programs-batches-differ-on-a-rerun")
+@known_bug("programs-batches-differ-on-a-rerun", match="not deterministic")
+@repeated(3)
 def test_a_python_mapper_of_batches_can_be_run_again(tmp_path, mapper):
     """Losing the checkpoints makes it certain that chunks are mapped again. A kill alone does so now and then."""
     (tmp_path / "codes.py").write_text(PROGRAM)

@@ -1,5 +1,8 @@
-"""The mark for a test that shows a bug which is still open."""
+"""The mark for a test that shows a bug which is still open, and what such tests share."""
 
+import os
+from collections.abc import Callable
+from functools import wraps
 from pathlib import Path
 
 import pytest
@@ -23,3 +26,20 @@ def known_bug(
 def control(*values):
     """The case of a test that leaves its bug's trigger out."""
     return pytest.param(*values, id="control")
+
+
+def repeated(times: int) -> Callable:
+    """Runs a test so many times, each in a new `tmp_path`, for a bug that luck can hide. Every run must pass. A control
+    runs once."""
+
+    def decorate(test: Callable) -> Callable:
+        @wraps(test)
+        def run(tmp_path: Path, **fixtures) -> None:
+            is_control = "control" in os.environ["PYTEST_CURRENT_TEST"].partition("[")[2]
+            for number in range(1 if is_control else times):
+                (folder := tmp_path / f"{tmp_path.name}-{number}").mkdir()
+                test(tmp_path=folder, **fixtures)
+
+        return run
+
+    return decorate
