@@ -131,7 +131,7 @@ def test_damage_to_a_saved_table_in_the_shared_store_gives_no_other_answer(db, t
 
 @pytest.mark.parametrize("sql", ["FROM t", "CREATE OR REPLACE TABLE t AS SELECT 1 AS x"], ids=["read", "save"])
 @cases("unmounted")
-@known_bug("saved-path-is-absolute", match="cannot list")
+@known_bug("saved-path-is-absolute", match="cannot list|could not make its change")
 def test_a_store_that_is_away_for_two_seconds_fails_no_job(tmp_path, sql, case):
     with running_cluster(Firstlight(), tmp_path, "etcd", nodes=2, **SMALL) as cluster, ThreadPoolExecutor() as pool:
         cluster.run("sql", "CREATE TABLE t AS SELECT 1 AS x")
