@@ -17,7 +17,6 @@ from support.webhook import running_webhook
 
 
 @pytest.mark.parametrize("case", ["control", "upload", "drop a sink", "create a sink"])
-@known_bug("security-revoked-token-still-changes")
 def test_a_revoked_administrator_changes_nothing(tmp_path, case):
     """The token is revoked while the second node is cut off from etcd. The control drops the table instead."""
     with ExitStack() as stack:

@@ -206,6 +206,7 @@ impl Tokens {
             let mut record: TokenRecord = decode(&entry.value)?;
             record.summary.revoked.get_or_insert_with(Utc::now);
             if let Put::Written(_) = self.meta.put_if(&key, Some(entry.version), encode(&record)).await? {
+                tokio::time::sleep(CONFIRMATION_LEASE).await;
                 return Ok(Some(record.summary));
             }
         }
