@@ -34,7 +34,7 @@ def db(cluster):
 
 
 @pytest.mark.parametrize("relation", ["view", "folder", "control"])
-@known_bug("clients-catalog-has-old-types")
+@known_bug("clients-catalog-has-old-types", match=r"\[1, 2\] == \[1, 2.75")
 def test_a_client_that_reads_the_catalog_gets_the_latest_values(cluster, db, tmp_path, relation):
     """A column of whole numbers gains fractions: by a new upload below a view, or by a new Parquet file."""
     if relation == "folder":
@@ -86,7 +86,9 @@ UNTYPED = {
 }
 
 
-UNIT_AS_A_PARAMETER = pytest.param("date_part", marks=known_bug("clients-parameter-falls-back-to-text"))
+UNIT_AS_A_PARAMETER = pytest.param(
+    "date_part", marks=known_bug("clients-parameter-falls-back-to-text", match="assert '16")
+)
 
 
 @pytest.mark.parametrize("case", [UNIT_AS_A_PARAMETER if case == "date_part" else case for case in UNTYPED])
@@ -124,7 +126,7 @@ def test_an_untyped_number_is_not_rounded(cluster, case):
     ],
     ids=["remove_nulls", "remove_twice", "replace_twice", "control"],
 )
-@known_bug("sql-array-remove-differs")
+@known_bug("sql-array-remove-differs", match=r"assert \[\((None|\[1, 2, None\]|\[1, 0, 2, None\]),")
 def test_postgresqls_array_functions_answer_as_there_or_are_refused(cluster, expression, expected):
     with session(cluster) as connection, suppress(psycopg.Error):
         found = connection.execute(f"SELECT {expression} FROM (VALUES (1), (2), (2), (NULL)) AS t(x)").fetchall()
@@ -132,7 +134,7 @@ def test_postgresqls_array_functions_answer_as_there_or_are_refused(cluster, exp
 
 
 @cases("one_message")
-@known_bug("clients-set-local-is-ignored")
+@known_bug("clients-set-local-is-ignored", match="2026, 3, 8")
 def test_set_local_lasts_for_the_statements_of_its_message(cluster, case):
     script = "SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT (TIMESTAMPTZ '2026-03-08 15:00:00+00')::DATE"
     with session(cluster) as connection:
@@ -158,7 +160,7 @@ def test_a_frames_values_are_kept_or_refused(db, case):
 
 
 @pytest.mark.parametrize("value", ["2026-03-09 -04", "2026-03-09 00:00:00-04"], ids=["set_date", "control"])
-@known_bug("clients-set-date-fails")
+@known_bug("clients-set-date-fails", match="Error parsing timestamp")
 def test_jdbcs_date_meets_an_instant(cluster, value):
     """`setDate` sends the first of these texts, with no type."""
     sql = "SELECT count(*) FROM (SELECT TIMESTAMPTZ '2026-03-09 12:00:00+00' AS at) WHERE at >= %s"

@@ -17,7 +17,6 @@ from support.webhook import running_webhook
 
 
 @pytest.mark.parametrize("case", ["control", "upload", "drop a sink", "create a sink"])
-@known_bug("security-revoked-token-still-changes")
 def test_a_revoked_administrator_changes_nothing(tmp_path, case):
     """The token is revoked while the second node is cut off from etcd. The control drops the table instead."""
     with ExitStack() as stack:
@@ -54,7 +53,7 @@ def test_a_revoked_administrator_changes_nothing(tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "mistyped"])
-@known_bug("cluster-mistyped-store-founds-another")
+@known_bug("cluster-mistyped-store-founds-another", match="it is ready")
 def test_a_node_with_a_wrong_store_does_not_start(tmp_path, case):
     """The control has the right spelling, and a folder that is not mounted."""
     with (
