@@ -305,6 +305,8 @@ class Checker:
 
 def too_wide(ask: dict, stopped: dict) -> str:
     error, rows = float(ask["body"]["until_error"].strip("%")) / 100, stopped["rows"]
+    if unestimated := set(stopped.get("so_far", [])) - set(QUERIES[ask["query"]].so_far_unsampled):
+        return f"it stopped though {sorted(unestimated)} are only values so far"
     least = 0.002 * sum(row.get("n", 0) for row in rows)
     for row, intervals in zip(rows, stopped.get("intervals", []), strict=False):
         for name, (low, high) in intervals.items() if row.get("n", least) >= least else ():

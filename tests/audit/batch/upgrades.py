@@ -30,6 +30,8 @@ def judge_upgrades(out: Path, of: dict[str, list[dict]], jobs: list[dict], hold:
         if ending.get("warnings") and any("again" in warning for warning in ending["warnings"]):
             hold("(a job started again by itself)", True)
     # The earlier build may leave it to the client to submit a job again.
-    for line in (it for it in of["resubmitted"] if "outliving" in it["sql"]):
-        rolls = [it for it in of["roll"] if it["t"] < line["t"]]
-        hold("P122 a job starts again by itself", rolls and not rolls[-1]["is_to_ours"], problem=str(line))
+    for line in of["resubmitted"]:
+        roll = max((it for it in of["roll"] if it["t"] < line["t"]), key=lambda it: it["t"], default=None)
+        had_ended = roll and any(roll["t"] < it["t"] < line["began"] for it in of["recovered"])
+        is_excused = roll and not roll["is_to_ours"] and not had_ended
+        hold("P122 a job starts again by itself", is_excused, problem=str(line))

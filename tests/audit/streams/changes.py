@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import time
 from collections import Counter
 
@@ -11,6 +12,8 @@ from .side_streams import DEFINITION, LATENESS_S, SideStreams
 EXPIRING, RETENTION_S = "expiring", 20
 #: By then a query's pin has moved on, and the table's writer has had its turn, unless a fault is in the way.
 GONE_AFTER_S = 150
+#: How long a sequencer may go on by the former lateness, after an alteration has been answered.
+HEARD_WITHIN_S = 2
 
 
 class Changes:
@@ -32,14 +35,15 @@ class Changes:
         self.read_table(is_last=True)
 
     def alter(self, rng, _name) -> None:
-        """The lateness never falls below the first, and nothing is old enough to expire, so every other check holds."""
+        """Nothing is old enough to expire, so the checks of the table hold."""
         for number in itertools.takewhile(lambda _: self.clients.sending, itertools.count()):
             time.sleep(rng.uniform(5, 25))
             lateness, retention = f"{LATENESS + rng.choice([0, 1])}s", rng.choice(["1day", "off"])
             change = {"add_columns": f"added{number} INTEGER", "lateness": lateness, "retention": retention}
+            began = time.time()
             status, text = self.clients.ask("PATCH", f"/v1/streams/{STREAM}", change)
             reply = json.loads(text) if status == 200 else None
-            self.note("altered", column=f"added{number}", change=change, status=status, reply=reply)
+            self.note("altered", began=began, column=f"added{number}", change=change, status=status, reply=reply)
             if number % 3 == 1:
                 self.clients.add_partition()
 
@@ -59,7 +63,32 @@ class Changes:
             self.note("expiring_table", began=began, ended=time.time(), rows=found.to_pylist(), is_last=is_last)
 
 
+def least_lateness_s(record, since: float, until: float) -> int:
+    """The lateness that was in force between those times, or the shorter if it was changed then."""
+    changes = [(-math.inf, -math.inf, record["run"][0]["lateness"])]
+    changes += [(it["began"], it["t"], int(it["change"]["lateness"].removesuffix("s"))) for it in record["altered"]]
+    ends = [answered + HEARD_WITHIN_S for _, answered, _ in changes[1:]] + [math.inf]
+    spans = zip(changes, ends, strict=True)
+    return min(lateness for (began, _, lateness), end in spans if began <= until and min(since, until) <= end)
+
+
+def judge_resubmits(record, expect) -> None:
+    """Of the documented causes, these queries can meet only one: their stream got a column during an upgrade."""
+    for query in record["resubmitted"]:
+        during = {
+            it["kind"]
+            for it in record["rolled"] + record["altered"]
+            if it["began"] < query["t"] and query["began"] < it["t"]
+        }
+        expect(
+            "P122 a job starts again by itself",
+            during == {"rolled", "altered"} and STREAM in query["sql"].split(),
+            query,
+        )
+
+
 def judge_changes(record, expect) -> None:
+    judge_resubmits(record, expect)
     added = []
     for it in record["altered"]:
         if not expect("P105 no fault refuses an alteration", it["status"] == 200, it):

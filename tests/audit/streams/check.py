@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from .alerts import judge_alerts
-from .changes import judge_changes
+from .changes import judge_changes, least_lateness_s
 from .halts import judge_halts
 from .queries import QUERIES
 from .side_streams import judge_side_streams
@@ -250,6 +250,13 @@ class Checker:
             odd[:5],
             count=self.record.tables["scans.after"].num_rows,
         )
+        table, added = self.record.tables["scans.after"], [it["column"] for it in self.record["altered"]]
+        expect(
+            "P105 the table has just its columns, and nulls in the added ones",
+            set(table.column_names) - {"_unknown_keys"} == {"ts", "id", "batch", "k", "v", "_timing", *added}
+            and all(table[name].null_count == table.num_rows for name in added),
+            table.column_names,
+        )
         gone = self.sql('FROM "before" EXCEPT ALL FROM "after"')
         expect(
             "P16 the table outlives a restart with empty folders",
@@ -263,22 +270,22 @@ class Checker:
         expect("P42 the stream's four counts are the table's", +Counter(said) == +Counter(counts), said, counts)
 
     def timings_are_fair(self) -> None:
-        lateness, ahead = self.run["lateness"], self.run["ahead"]
+        ahead = self.run["ahead"]
         for id, batch, ms, timing in self.sql(
             "SELECT id, sent.batch, sent.ms, _timing FROM stored JOIN sent USING (id)"
         ):
             sends, moment = self.sends[batch], ms / 1000
             acked = self.acked.get(batch) if self.batches[batch]["key"] or self.copies[id] == len(sends) == 1 else None
-            if acked and acked <= moment + lateness:
+            if acked and acked <= moment + least_lateness_s(self.record, moment, acked):
                 self.expect("P43 no record acknowledged in time is late", timing != "late", id, moment, acked)
             if timing == "future" or (acked and moment > acked + (ahead if self.by_http else 900)):
                 is_right = timing == "future" and moment > min(it["began"] for it in sends) + ahead
                 self.expect("P42 future means ahead of its arrival", is_right, id, moment, timing)
         for job, windows in self.windows.items():
             for seq, it in windows.items():
-                self.expect(
-                    "P43 no window closes early", it["t"] >= seconds(it["event"]["end"]) + lateness, job, seq, it["t"]
-                )
+                end = seconds(it["event"]["end"])
+                is_due = it["t"] >= end + least_lateness_s(self.record, end, it["t"])
+                self.expect("P43 no window closes early", is_due, job, seq, it["t"])
 
     def only_grows(self, promise: str, looks: list[tuple[float, float, dict]]) -> None:
         """Each look, from when it began until it ended, must show no less than any that had ended before it began."""

@@ -246,6 +246,7 @@ class Clients:
     # Batch queries
 
     def rows(self, sql: str) -> pa.Table | None:
+        began = time.time()
         status, text = self.ask("POST", "/v1/jobs", {"sql": sql}, {"Idempotency-Key": f"query-{next(self.numbers)}"})
         if status != 200:
             return None
@@ -259,6 +260,7 @@ class Clients:
                 )
                 return pa.ipc.open_stream(text).read_all() if status == 200 else None
             if last.get("code") == "build_changed" and last["resubmit"]:
+                self.note("resubmitted", sql=sql, began=began, event=last)
                 return self.rows(sql)
             if last.get("type") in ("error", "stopped"):
                 return self.note("query_failed", sql=sql, event=last)

@@ -92,6 +92,23 @@ def a_restart_loses_the_lateness(record):
     record["settled"][-1]["reply"]["definition"]["lateness"] = "9s"
 
 
+@breaks("P105 the table has just its columns, and nulls in the added ones")
+def the_table_has_a_stray_column(record):
+    for name in ("scans.before", "scans.after"):
+        record.tables[name] = record.tables[name].append_column("stray", record.tables[name]["v"])
+
+
+@breaks("P122 a job starts again by itself")
+def a_query_must_be_submitted_again_with_no_upgrade(record):
+    record["resubmitted"].append({"sql": "FROM scans", "began": 0, "t": 1})
+
+
+@breaks("P43 no window closes early")
+def a_longer_lateness_is_ignored(record):
+    for it in record["altered"]:
+        it["change"]["lateness"] = "60s"
+
+
 @breaks("P106 retention takes nothing from a window")
 def an_expiring_record_never_appears(record):
     send = next(it for it in record["side_send"] if it["stream"] == "expiring" and it["status"] == 200)

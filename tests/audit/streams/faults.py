@@ -82,6 +82,7 @@ class Faults:
             world.builds.append(another_build(build, world.folder).path)
         old, new = world.builds
         world.builds.reverse()
+        began = time.time()
         for place, node in enumerate(nodes):
             if place == len(nodes) // 2:
                 yield []
@@ -89,6 +90,7 @@ class Faults:
             node.command[node.command.index(old)] = new
             node.start()
             world.wait_ready(20)
+        self.clients.note("rolled", began=began)
 
     def fill_disk(self):
         """The embedded log, metadata and store have room for only a few more writes."""

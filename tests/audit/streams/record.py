@@ -191,8 +191,8 @@ def wait_for_windows(clients: Clients, note, jobs: list[str]) -> None:
 
 
 def dump(clients: Clients, out: Path, when: str) -> None:
-    for table, columns in ((STREAM, "ts, id, batch, k, v, _timing"), (f"{STREAM}_rejected", "record, line")):
+    for table in (STREAM, f"{STREAM}_rejected"):
         began = time.time()
-        if (found := clients.rows(f"SELECT {columns} FROM {table}")) is not None:
+        if (found := clients.rows(f"SELECT * FROM {table}")) is not None:
             pq.write_table(found, out / f"{table}.{when}.parquet")
             clients.note("dump", table=table, when=when, began=began)
