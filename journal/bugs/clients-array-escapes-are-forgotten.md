@@ -1,0 +1,14 @@
+# An escaped item of an array loses its last space, or becomes NULL
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** a tester of clients and connectors
+- **Tests:** `tests/api/test_postgres_array_text.py::test_a_backslash_protects_an_item_as_quotes_do`
+
+**How it showed.** The parameter `{a\ ,\NULL}` gave `a` and NULL. By PostgreSQL's manual ("Array Input and Output Syntax") it holds `a `, with its space, and the
+text `NULL`. It is rare, since the usual drivers quote such items.
+
+**Cause.** `items_of_text` (`crates/server/src/postgres/parameters.rs`) remembers quotes but not backslashes when it trims an item and looks for `NULL`.
+
+**Tried.** Nothing yet.
