@@ -13,6 +13,4 @@
 **Fix.** Text that is no literal is compared with decimals in 38 places, and with dates as a timestamp (`language/compared_text.rs`).
 `nullif(text, decimal)` is refused. See [journal 641](../641-conversions-that-nobody-wrote.md).
 
-A list of text that is compared with a whole list of decimals is still rounded.
-
 **Cost.** Such comparisons take 256 bits. Not measured. A stored continuous query keeps the old meaning, and says so.

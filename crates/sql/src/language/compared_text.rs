@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType};
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Field};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::expr_fn::coalesce;
+use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, cast, try_cast, when};
 use firstlight_storage::tables::{TIMESTAMP, sql_type_name};
 
-use super::build::project;
+use super::build::{columns_of, project};
+use super::casts::item_of;
 use crate::semantics::rewrite::rewrite_expressions;
 
 /// It holds every decimal of 38 digits, wherever its point is.
@@ -41,9 +43,17 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::InSubquery(test) => {
             let rows = test.subquery.subquery.clone();
-            let mut member = Expr::Column(rows.schema().qualified_field(0).into());
-            if widen(vec![(&mut test.expr, schema), (&mut member, rows.schema())]) {
-                test.subquery.subquery = Arc::new(project(rows, [member.alias("MEMBER")])?);
+            let (mut members, mut is_changed) = (columns_of(rows.schema()), false);
+            let values = match (&mut *test.expr, members.len()) {
+                (Expr::ScalarFunction(row), 2..) => &mut row.args[..],
+                (value, _) => std::slice::from_mut(value),
+            };
+            for (value, member) in values.iter_mut().zip(&mut members) {
+                is_changed |= widen(vec![(value, schema), (member, rows.schema())]);
+            }
+            if is_changed {
+                let members = members.into_iter().enumerate().map(|(place, it)| it.alias(format!("MEMBER {place}")));
+                test.subquery.subquery = Arc::new(project(rows, members)?);
             }
             Vec::new()
         }
@@ -72,14 +82,9 @@ fn widen(peers: Vec<(&mut Expr, &DFSchema)>) -> bool {
         Ok(DataType::Dictionary(_, values)) => *values,
         own => own.unwrap_or(DataType::Null),
     }));
-    let others = || types.iter().filter(|own| !own.is_string() && !own.is_null());
-    let is_exact = |own: &DataType| own.is_integer() || matches!(own, DataType::Decimal128(..));
-    let wide = match others().next() {
-        _ if !peers.iter().zip(&types).any(|((peer, _), own)| own.is_string() && !is_written(peer)) => return false,
-        _ if others().all(is_exact) && others().any(DataType::is_decimal) => ANY_DECIMAL,
-        Some(_) if others().all(|own| *own == DataType::Date32) => TIMESTAMP,
-        _ => return false,
-    };
+    let has_text =
+        peers.iter().zip(&types).any(|((peer, _), own)| own.is_nested() || own.is_string() && !is_written(peer));
+    let Some(wide) = wide_type(&Vec::from_iter(&types)).filter(|_| has_text) else { return false };
     for ((peer, _), own) in peers.into_iter().zip(&types) {
         let value = std::mem::take(peer);
         *peer = match own.is_string() && wide == TIMESTAMP {
@@ -89,6 +94,35 @@ fn widen(peers: Vec<(&mut Expr, &DFSchema)>) -> bool {
         };
     }
     true
+}
+
+/// The type in which to compare values of these `types`, if text meets a decimal or a date at any depth of lists and structs.
+fn wide_type(types: &[&DataType]) -> Option<DataType> {
+    let known = || types.iter().copied().filter(|own| !own.is_null());
+    let others = || known().filter(|own| !own.is_string());
+    let is_exact = |own: &DataType| own.is_integer() || matches!(own, DataType::Decimal128(..));
+    match others().next()? {
+        DataType::Struct(members) => {
+            let mut is_changed = false;
+            let members = members.iter().map(|member| {
+                let namesakes = known().map(|own| match own {
+                    DataType::Struct(own) if own.len() == members.len() => Some(own.find(member.name())?.1.data_type()),
+                    _ => None,
+                });
+                let namesakes = namesakes.collect::<Option<Vec<_>>>()?;
+                let common = || namesakes.iter().try_fold(DataType::Null, |a, b| comparison_coercion(&a, b));
+                let wide = wide_type(&namesakes).inspect(|_| is_changed = true).or_else(common)?;
+                Some(Field::new(member.name(), wide, true))
+            });
+            members.collect::<Option<_>>().filter(|_| is_changed).map(DataType::Struct)
+        }
+        list if item_of(list).is_some() => {
+            Some(DataType::new_list(wide_type(&known().map(item_of).collect::<Option<Vec<_>>>()?)?, true))
+        }
+        _ if !known().any(DataType::is_string) => None,
+        _ if others().all(is_exact) && others().any(DataType::is_decimal) => Some(ANY_DECIMAL),
+        _ => others().all(|own| *own == DataType::Date32).then_some(TIMESTAMP),
+    }
 }
 
 /// Whether this is a literal, or a parameter of no stated type that is NULL or has no value yet.
