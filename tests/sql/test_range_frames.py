@@ -33,6 +33,19 @@ def test_a_frame_of_months_has_the_rows_of_a_join(judge, window, condition, smal
     assert got == judge.ask(joined)
 
 
+@pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in stages"])
+@pytest.mark.parametrize("zone", ["Asia/Tokyo", "America/New_York", pytest.param("UTC", id="control")])
+def test_a_frame_counts_the_months_of_the_querys_zone(judge, zone, small_rows):
+    rows = f"(SELECT id, late, t AT TIME ZONE 'UTC' AS t FROM {TIMES} WHERE t IS NOT NULL)"
+    over = "count(*) OVER (PARTITION BY late ORDER BY t RANGE INTERVAL 1 {} PRECEDING)"
+    framed = f"SELECT id, {over.format('MONTH')}, {over.format('DAY')} FROM {rows} ORDER BY 1"
+    joined = f"""SELECT a.id, count(*), count(*) FILTER (WHERE b.t >= a.t - INTERVAL 24 HOUR) FROM {rows} a
+        JOIN {rows} b ON a.late = b.late AND b.t BETWEEN a.t - INTERVAL 1 MONTH AND a.t GROUP BY 1 ORDER BY 1"""
+    got = judge.ask(framed, time_zone=zone, small_rows=small_rows)
+    assert len(got) == 588
+    assert got == judge.ask(joined, time_zone=zone)
+
+
 def test_a_frame_of_months_starts_at_its_earliest_time(judge):
     sql = f"""SELECT id, first_value(t) OVER w, rank() OVER w FROM {TIMES} WHERE t IS NOT NULL
         WINDOW w AS (ORDER BY t RANGE INTERVAL 1 MONTH PRECEDING)"""

@@ -1,17 +1,22 @@
 //! The offsets of `RANGE` frames, which DataFusion would convert to the sort key's type without regard to their meaning.
 
+use std::sync::Arc;
+
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, WindowFrameBound, WindowFrameUnits, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, cast};
+use firstlight_model::TimeZone;
 
+use super::build::{columns_of, project};
 use super::casts::HUGEINT;
 use super::peer_order::calls_of;
 use super::zones::ticks_in_a_second;
 use crate::semantics::rewrite::rewrite_expressions;
+use crate::semantics::zone::counts_months;
 
 /// Makes a bare number count days over dates, and refuses one over times, where Arrow would count months. Rounds an
 /// offset that is finer than the key towards the inside of the frame, which then has the same rows.
@@ -75,6 +80,36 @@ pub(super) fn widen_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
         rewrite_expressions(node, widen).map(Transformed::yes)
     });
     Ok(widened?.data)
+}
+
+/// Names the query's zone in the type of each instant that a frame counts months from, where the operator finds it. Such calls
+/// get a node of their own, since those of one node share their keys. This must run after the zone has been applied to casts.
+pub(super) fn count_local_months(plan: LogicalPlan, zone: Option<TimeZone>) -> Result<LogicalPlan> {
+    let Some(zone) = zone else { return Ok(plan) };
+    let localized = plan.transform_up_with_subqueries(|node| {
+        let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
+        let localize = |mut expr: Expr, schema: &DFSchema| {
+            if let Expr::WindowFunction(call) = &mut expr
+                && counts_months(&call.params.window_frame)
+                && let Some(key) = call.params.order_by.first_mut()
+                && let DataType::Timestamp(unit, Some(_)) = key.expr.get_type(schema)?
+            {
+                key.expr = cast(std::mem::take(&mut key.expr), DataType::Timestamp(unit, Some(zone.name().into())));
+            }
+            Ok(expr)
+        };
+        let calls = rewrite_expressions(node.clone(), localize)?.expressions();
+        let (others, own): (Vec<_>, Vec<_>) = calls.into_iter().partition(|call| window.window_expr.contains(call));
+        if own.is_empty() {
+            return Ok(Transformed::no(node));
+        }
+        let mut stacked = window.input.clone();
+        for calls in [others, own].into_iter().filter(|calls| !calls.is_empty()) {
+            stacked = Arc::new(LogicalPlan::Window(Window::try_new(calls, stacked)?));
+        }
+        project(stacked, columns_of(&window.schema)).map(Transformed::yes)
+    });
+    Ok(localized?.data)
 }
 
 /// Rounds an interval, if it has a time of day.

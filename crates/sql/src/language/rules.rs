@@ -91,6 +91,7 @@ const RULES: &[(SqlEdition, Rule)] = &[
     // The query's zone does not apply to the conversions that are added from here on.
     (First, |plan, _| continued::convert_columns(plan)),
     (Third, |plan, it| parsed_times::replace_calls(plan, it.environment.zone)),
+    (Third, |plan, it| frames::count_local_months(plan, it.environment.zone)),
     (Third, |plan, _| times::complete_date_ranges(plan)),
     (Second, |plan, _| timestamp_text::correct_casts(plan)),
     (First, |plan, _| conversion::correct_casts(plan)),

@@ -1,4 +1,4 @@
-//! The meaning of SQL's tables, aggregates and floats, on which the front end and the operators must agree.
+//! The meaning of SQL's tables, aggregates, floats and zones, on which the front end and the operators must agree.
 //!
 //! Both [`language`](crate::language) and [`operators`](crate::operators) build on this, and it imports neither.
 
@@ -8,6 +8,7 @@ mod fallible;
 pub(crate) mod floats;
 pub(crate) mod rewrite;
 mod table;
+pub(crate) mod zone;
 
 pub(crate) use self::aggregates::{function_of, window_counterpart};
 pub(crate) use self::config::CONFIG;

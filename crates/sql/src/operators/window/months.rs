@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, new_empty_array};
 use arrow::compute::kernels::numeric::{add, sub};
 use arrow::compute::{SortColumn, SortOptions, cast, concat, filter};
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano};
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::WindowFunction;
@@ -26,6 +26,7 @@ use crate::operators::delegate::Delegated;
 use crate::operators::sizes::take;
 use crate::operators::sorting::Sorting;
 use crate::operators::{Expression, RowBatch};
+use crate::semantics::zone::{Zone, counts_months};
 
 /// Whether `plan` is a window operator that has such a frame.
 pub(crate) fn are_in(plan: &LogicalPlan) -> bool {
@@ -41,14 +42,8 @@ fn calls(window: &Window) -> impl Iterator<Item = Box<WindowFunction>> {
 }
 
 fn has_months(call: &WindowFunction, window: &Window) -> bool {
-    let (frame, key) = (&call.params.window_frame, call.params.order_by.first());
-    let is_months = |bound: &WindowFrameBound| match bound {
-        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => {
-            matches!(offset, ScalarValue::IntervalMonthDayNano(Some(length)) if length.months != 0)
-        }
-        WindowFrameBound::CurrentRow => false,
-    };
-    (is_months(&frame.start_bound) || is_months(&frame.end_bound))
+    let key = call.params.order_by.first();
+    counts_months(&call.params.window_frame)
         && key.is_some_and(|key| matches!(key.expr.get_type(window.input.schema()), Ok(DataType::Timestamp(..))))
 }
 
@@ -110,8 +105,7 @@ fn frames(frame: &WindowFrame, times: &ArrayRef, is_rising: bool) -> Result<Vec<
             _ if bound.is_unbounded() => return Ok(vec![if is_end { count } else { 0 }; count]),
             WindowFrameBound::CurrentRow => times.clone(),
             WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => {
-                let shift = if matches!(bound, WindowFrameBound::Following(_)) == is_rising { add } else { sub };
-                shift(times, &offset.to_scalar()?)?
+                shifted(times, offset, matches!(bound, WindowFrameBound::Following(_)) == is_rising)?
             }
         };
         let edge = |limit: Option<i64>| match limit {
@@ -126,6 +120,22 @@ fn frames(frame: &WindowFrame, times: &ArrayRef, is_rising: bool) -> Result<Vec<
     };
     let (starts, ends) = (edges(&frame.start_bound, false)?, edges(&frame.end_bound, true)?);
     Ok(starts.into_iter().zip(ends).map(|(start, end)| start..end.max(start)).collect())
+}
+
+/// The months of an offset are those of the zone that the type of `times` names. Its days have 24 hours.
+fn shifted(times: &ArrayRef, offset: &ScalarValue, is_forward: bool) -> Result<ArrayRef> {
+    let shift = if is_forward { add } else { sub };
+    let (DataType::Timestamp(unit, Some(zone)), ScalarValue::IntervalMonthDayNano(Some(length))) =
+        (times.data_type(), offset)
+    else {
+        return Ok(shift(times, &offset.to_scalar()?)?);
+    };
+    let (zone, ticks) = (Zone::named(zone)?, cast(times, &DataType::Int64)?);
+    let months =
+        IntervalMonthDayNano::new(if is_forward { length.months } else { length.months.saturating_neg() }, 0, 0);
+    let moved = ticks.as_primitive::<Int64Type>().try_unary::<_, Int64Type, _>(|it| zone.add(it, months, *unit))?;
+    let rest = ScalarValue::new_interval_mdn(0, length.days, length.nanoseconds);
+    Ok(shift(&cast(&moved, &DataType::Timestamp(*unit, None))?, &rest.to_scalar()?)?)
 }
 
 fn over_frames(function: &Arc<dyn WindowExpr>, partition: &RecordBatch, frames: &[Range<usize>]) -> Result<ArrayRef> {
