@@ -10,7 +10,7 @@ Testers found nine wrong answers in which the engine or DataFusion converted a v
 | `from_unixtime(n)`, `to_timestamp_millis(n)` | They keep UTC's clock, as DuckDB's `epoch_ms(n)` does. | As local times, `epoch` would no longer undo them. As instants, `AT TIME ZONE 'UTC'` after them would silently turn round. |
 | `from_unixtime(n, zone)` | Refused. | Its hour was local and its text was in UTC, so either meaning changes an answer unseen. |
 | A history of floats under a stream's `BIGINT` | Refused when added. A table that is in use fails only on a value that would be rounded. | Refusing every query would close tables that hold only small numbers. |
-| Parquet files with both kinds of times | The column keeps its kind, and a warning names a file of the other. | Reading local times in the query's zone would make bounds, samples and cached columns depend on the zone. |
+| Parquet files with both kinds of times | The column keeps its kind, and a query in a zone is refused if it would read the other kind. | A warning alone was built first, and left those files' hours wrong. Reading local times in the query's zone would make bounds, samples and cached columns depend on the zone. |
 | `Z` on a `TIMESTAMP` in the command's CSV | Left out if the query has a zone. In UTC the local time is UTC's, and scripts read that `Z` today. | JSON's events keep it, as their format promises. `started` names the zone. |
 
 ## Stored queries

@@ -218,3 +218,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_hdfs_changes.py`, case `one_of_many`: it ran `table wait` before its query, so the first query after the change was unchecked. That query must now have the new rows, or the old ones with an `as_of` from before the change. The same file's test of an open file had also come to accept its folder, with a warning that names the file, where it once demanded a refusal. Awaiting a second reader.
 - `tests/sql/test_changing_folders.py::test_a_damaged_index_is_made_again`, as the tester wrote it, failed by reading a subfolder of `indexes/` as a file. It now damages the files. Awaiting a second reader.
 - `tests/audit` had come to accept more in five places. Each resubmit after `build_changed` is now noted, and needs an upgrade at that time and a documented cause, in both recorders. P43 is judged by the lateness in force, and by the shorter only around a change. A stop may have values so far only in the columns that its query lists. The stream's table is read with `*`, and must have just its columns. Awaiting a second reader.
+- `tests/faults/test_handover.py` and `tests/audit/migration.py` wait for the upgrade to format 6, not 5. Second reader, by reading: as strict.
+- `tests/sql/test_mixed_zones.py::test_the_older_files_decide_whatever_their_names` demanded UTC's hour of an instant in New York, which is wrong. It demands those rows in UTC, and in New York the older file's row and a refusal of both. Awaiting a second reader.

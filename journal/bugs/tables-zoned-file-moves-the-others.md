@@ -11,6 +11,6 @@
 **Cause.** Dates and local times were widened to the zoned type, and their numbers read as UTC.
 
 **Fix.** The column keeps the kind that it had in the table's previous version, or else that of its first file (`parquet/mixed_zones.rs`).
-Files of the other kind are read as in UTC, and a warning names one. See [journal 641](../641-conversions-that-nobody-wrote.md).
+Files of the other kind [can be read only in UTC](tables-zone-moves-the-other-kind-of-file.md). See [journal 641](../641-conversions-that-nobody-wrote.md).
 
-**Cost.** The index stores the warning, from format 6. In a query's zone, the hours of the other kind's files are still by UTC.
+**Cost.** The index lists such columns, from format 6.

@@ -47,7 +47,7 @@ pub fn skipped_in_whole_tables(plan: &Plan, tables: &Tables, is_exact: bool) -> 
 }
 
 /// Every scan in `plan`, including those in its subqueries.
-fn scans_in(plan: &LogicalPlan) -> Vec<ScanPath> {
+pub(crate) fn scans_in(plan: &LogicalPlan) -> Vec<ScanPath> {
     let mut paths = ScanPath::all_in(plan);
     _ = plan.apply_with_subqueries(|node| {
         if let LogicalPlan::Subquery(inner) = node {

@@ -41,6 +41,7 @@
 //! | `continuous` | Queries over `TUMBLE` and `HOP` |
 //! | `receipt` | The blocks of each chunk, for clients that check early answers |
 //! | `bad_records` | The count of the records that were skipped in tables that are read whole |
+//! | `mixed_zones` | The refusal of files whose times a query's zone would move |
 //! | `explain` | A plan, described for people |
 
 mod analysis;
@@ -50,6 +51,7 @@ mod error;
 mod execution;
 mod explain;
 mod language;
+mod mixed_zones;
 mod operators;
 mod physical;
 mod planning;
@@ -155,6 +157,7 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
 
 /// Makes the stored plan, after putting into a batch query the values that can be read for it now. Also returns that query.
 fn with_constants(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
+    mixed_zones::check(request, &query)?;
     let (query, constants) =
         if request.skip_constants { (query, Constants::default()) } else { Constants::find(query)? };
     let (query, mut plan) = match query.window_call.clone() {

@@ -50,7 +50,7 @@ pub fn index(
         sizes,
         previous: previous.as_ref(),
     };
-    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, warnings } = match format {
+    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mixed_zones } = match format {
         Format::Parquet => parquet::inspect(&listing)?,
         Format::Csv | Format::JsonLines => text::inspect(&listing, format)?,
         Format::Lines => text::lines::inspect(&listing)?,
@@ -72,7 +72,7 @@ pub fn index(
     let schema = Arc::new(Schema::new(fields));
     let refresh_info = RefreshInfo {
         schema_ids,
-        warnings,
+        mixed_zones,
         numbering: previous.map(|previous| previous.numbering(&files, &inspected_files)).unwrap_or_default(),
         statistics_rules: parquet::STATISTICS_RULES,
         ..RefreshInfo::default()

@@ -61,8 +61,8 @@ pub struct InspectedTable {
     pub dialects: Dialects,
     /// See [`RefreshInfo::schema_ids`](super::index::RefreshInfo::schema_ids).
     pub schema_ids: Vec<u32>,
-    /// See [`RefreshInfo::warnings`](super::index::RefreshInfo::warnings).
-    pub warnings: Vec<String>,
+    /// See [`RefreshInfo::mixed_zones`](super::index::RefreshInfo::mixed_zones).
+    pub mixed_zones: Vec<super::parquet::MixedZones>,
 }
 
 /// What a format finds in one file.

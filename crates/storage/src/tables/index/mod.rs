@@ -31,7 +31,7 @@ pub use self::part::{Part, PartId};
 use super::Format;
 use super::dialect::Dialects;
 use super::files::{FileEntry, Folder};
-use super::parquet::STATISTICS_RULES;
+use super::parquet::{MixedZones, STATISTICS_RULES};
 use super::source::Compaction;
 
 /// Everything that is known about a table without reading its files.
@@ -107,9 +107,9 @@ pub struct RefreshInfo {
     /// The [`STATISTICS_RULES`] under which the index was built.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub statistics_rules: u32,
-    /// What was assumed of Parquet files that disagree on a column's type.
+    /// The columns of which some Parquet files have instants, and others local times.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
-    pub warnings: Vec<String>,
+    pub mixed_zones: Vec<MixedZones>,
 }
 
 impl RefreshInfo {

@@ -55,14 +55,20 @@ fn inspect_after(before: Option<&Fields>, listing: &TableFiles) -> Result<Inspec
     let (schemas, files): (Vec<Fields>, Vec<InspectedFile>) =
         reused.into_iter().filter_map(|reused| reused.or_else(|| inspected.next())).unzip();
 
-    let (fields, warnings) = match listing.declared {
+    let mut numbers = HashMap::new();
+    let schema_ids = Vec::from_iter(schemas.iter().map(|schema| {
+        let next = numbers.len() as u32;
+        *numbers.entry(schema).or_insert(next)
+    }));
+    let (fields, mixed_zones) = match listing.declared {
         Some(declared) => (check_declared(declared, listing, &schemas, &files)?, Vec::new()),
         None => {
             let mut fields = unify(listing, &schemas, &files)?;
-            let columns = Vec::from_iter(listing.files.iter().map(|file| &*file.path).zip(&schemas));
-            let warnings =
+            let columns = listing.files.iter().zip(&schemas).zip(&schema_ids);
+            let columns = Vec::from_iter(columns.map(|((file, schema), &id)| (&*file.path, schema, id)));
+            let mixed_zones =
                 mixed_zones::settle(&mut fields, before, &columns, |at, name| !is_all_null(&files[at], name));
-            (fields, warnings)
+            (fields, mixed_zones)
         }
     };
     // The previous statistics are in the previous types, so a column that changes type forces a full inspection.
@@ -73,12 +79,7 @@ fn inspect_after(before: Option<&Fields>, listing: &TableFiles) -> Result<Inspec
     if !known.is_empty() && fields.iter().any(was_otherwise) {
         return inspect_after(before, &TableFiles { previous: None, ..*listing });
     }
-    let mut numbers = HashMap::new();
-    let schema_ids = schemas.iter().map(|schema| {
-        let next = numbers.len() as u32;
-        *numbers.entry(schema).or_insert(next)
-    });
-    Ok(InspectedTable { fields, files, dialects: Dialects::default(), schema_ids: schema_ids.collect(), warnings })
+    Ok(InspectedTable { fields, files, dialects: Dialects::default(), schema_ids, mixed_zones })
 }
 
 /// For each schema that an unchanged file has, reads one such file's footer.

@@ -29,6 +29,7 @@ use parquet::file::reader::{ChunkReader, Length};
 pub use self::decode::{open, read_dictionary};
 pub use self::footer::{evict_footers, limit_cached_footers};
 pub use self::inspect::inspect;
+pub use self::mixed_zones::MixedZones;
 pub use self::ranges::ranges;
 pub use self::row_bytes::batch_rows_max;
 pub use self::writers::STATISTICS_RULES;

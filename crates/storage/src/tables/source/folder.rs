@@ -87,7 +87,7 @@ impl SnapshotSource for FolderSource {
                     Ok((table, selection)) => {
                         let mut warnings = selection.warnings(&folder);
                         warnings.extend(table.index.layout.dialects.assumptions());
-                        warnings.extend_from_slice(&table.index.layout.refresh_info.warnings);
+                        warnings.extend(table.index.layout.refresh_info.mixed_zones.iter().map(|it| it.warning()));
                         return Ok(Snapshot {
                             table,
                             commit: None,

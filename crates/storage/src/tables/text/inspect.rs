@@ -67,7 +67,7 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
         files: inspected_files,
         dialects: dialects.into_iter().collect(),
         schema_ids: Vec::new(),
-        warnings: Vec::new(),
+        mixed_zones: Vec::new(),
     })
 }
 

@@ -35,7 +35,7 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
         files,
         dialects: Dialects::default(),
         schema_ids: Vec::new(),
-        warnings: Vec::new(),
+        mixed_zones: Vec::new(),
     })
 }
 
