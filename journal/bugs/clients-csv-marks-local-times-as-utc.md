@@ -13,4 +13,5 @@
 **Fix.** `started` names the query's zone. If there is one, the command's CSV and tables write a `TIMESTAMP`, or a list of them, with no
 `Z`. See [journal 641](../641-conversions-that-nobody-wrote.md).
 
-**Cost.** None. The `Z` stays in UTC, in JSON's events, inside structs, and in the web page's download.
+**Cost.** None. The `Z` stays in UTC, and in JSON's events. [Structs, maps and the web page's download](clients-nested-local-times-are-marked-utc.md)
+are still open.

@@ -250,3 +250,10 @@ def test_a_sum_of_a_file_with_only_a_header_says_so(ask, records):
 def test_a_series_takes_bare_text_as_its_stop(ask, kind):
     sql = f"SELECT count(*) FROM generate_series(TIMESTAMP '2026-01-01 06:00', {kind} '2026-01-03', INTERVAL 1 DAY)"
     check(ask(sql), ["2"])
+
+
+@pytest.mark.parametrize("value", ["{'at': v}", "map([1], [v])", pytest.param("[v]", id="control")])
+@known_bug("clients-nested-local-times-are-marked-utc", match="05:15:00Z")
+def test_a_nested_local_time_in_csv_is_not_called_utc(ask, value):
+    (row,), _ = ask(f"SELECT {value} FROM t", column("2026-01-01 05:15:00"), **TOKYO)
+    assert re.search("05:15:00[^Z]", row), row
