@@ -34,7 +34,9 @@ pub(crate) use self::name_node::Stamp;
 use self::refusal::Refusal;
 pub(crate) use self::refusal::refusal_or_outage;
 use self::tasks::RUNTIME;
-pub(crate) use self::tasks::{WAIT_CHECK_PERIOD, blocking, check_wait, detach, start, urgency, wait, wait_on};
+pub(crate) use self::tasks::{
+    WAIT_CHECK_PERIOD, WaitingPool, blocking, check_wait, detach, start, urgency, wait, wait_on,
+};
 pub use self::tasks::{set_wait_check, with_urgency};
 pub use self::upload::Upload;
 pub(crate) use self::version::without_waiting_for_outages;

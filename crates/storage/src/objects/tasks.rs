@@ -1,6 +1,9 @@
 //! Runs work on the stores' runtime, for async and for blocking callers, and says how urgent its requests are.
 //!
 //! Invariant: work ends when its caller stops waiting for it, so no request outlives the job that it was for.
+//!
+//! Requests need the runtime's blocking threads, to fill the cache and to look up names. So no work on those threads may
+//! wait for a request, or for a lock that is held during one. Such work runs on a [`WaitingPool`].
 
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{LazyLock, OnceLock};
@@ -11,11 +14,13 @@ use firstlight_model::Failure;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
+const BLOCKING_THREADS_MAX: usize = 1024;
+
 /// The runtime for all requests. It needs few threads: signing, decrypting and copying cost far less than decoding.
 pub(super) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4).clamp(2, 8);
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).max_blocking_threads(1024).thread_name("objects").enable_all();
+    builder.worker_threads(threads).max_blocking_threads(BLOCKING_THREADS_MAX).thread_name("objects").enable_all();
     builder.build().expect("the process can start threads")
 });
 
@@ -87,11 +92,38 @@ pub(crate) fn check_wait() -> Result<(), Failure> {
     WAIT_CHECK.get().map_or(Ok(()), |check| check())
 }
 
-/// Runs `work`, which may block, on the runtime's blocking pool. Once it has begun, it runs to its end.
+/// Runs `work`, which may block on a disk and on nothing else, on the runtime's blocking pool. Once it has begun, it runs
+/// to its end.
 pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
 ) -> Result<T, Failure> {
     RUNTIME.spawn_blocking(work).await.unwrap_or_else(|_| Err(crashed()))
+}
+
+/// Threads for one kind of blocking work that [waits](wait) for a store. No request needs them, so however many wait, the
+/// requests end. With a pool for each kind, a store that stalls one kind holds up no other.
+pub(crate) struct WaitingPool(LazyLock<Runtime>);
+
+impl WaitingPool {
+    pub(crate) const fn new() -> WaitingPool {
+        WaitingPool(LazyLock::new(|| {
+            let mut builder = Builder::new_current_thread();
+            builder.max_blocking_threads(BLOCKING_THREADS_MAX).thread_name("store-waiter");
+            builder.build().expect("a runtime with no drivers needs nothing of the system")
+        }))
+    }
+
+    /// Runs `work`, which must not wait for other work of this pool. Once it has begun, it runs to its end.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let in_context = move || {
+            let _entered = RUNTIME.enter();
+            work()
+        };
+        AbortOnDropHandle::new(self.0.spawn_blocking(in_context)).await.unwrap_or_else(|_| Err(crashed()))
+    }
 }
 
 fn crashed() -> Failure {

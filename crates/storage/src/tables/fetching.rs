@@ -46,14 +46,14 @@ impl Table {
             let file = file?;
             let Some(remote) = file.remote() else { return Ok(()) };
             let address = Some(remote.version.address());
-            // The footer says where the columns are. Fetch it first, so that the blocking thread below need not wait
-            // for it.
-            if format == Format::Parquet {
+            let ranges = if format == Format::Parquet {
+                // The footer says where the columns are. Most fit in the tail, and then no thread waits for the store.
                 let tail = [remote.tail()];
                 outlasting_outages(address, || remote.version.fetch(&tail)).await?;
-            }
-            let parsing = file.clone();
-            let ranges = objects::blocking(move || ranges_of(&parsing, format, block, &fields)).await?;
+                outlasting_outages(address, || parquet::ranges_to_prefetch(&file, block, &fields)).await?
+            } else {
+                ranges_of(&file, format, block, &fields)?
+            };
             let extents = remote.extents(ranges);
             outlasting_outages(address, || remote.version.fetch(&extents)).await.map(drop)
         };

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use firstlight_model::Failure;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::Type;
@@ -13,10 +14,12 @@ use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll,
 };
 use quick_cache::Weighter;
-use quick_cache::sync::Cache;
+use quick_cache::sync::{Cache, GuardResult};
 
+use super::guarded;
 use super::nesting::DepthChecked;
 use super::renaming::renamed;
+use crate::objects::{WAIT_CHECK_PERIOD, WaitingPool, check_wait};
 use crate::tables::column_names::find_field;
 use crate::tables::files::{FileIdentity, OpenFile};
 use crate::tables::index::Block;
@@ -63,16 +66,29 @@ pub fn for_indexing(file: &OpenFile, with_page_index: bool) -> Result<ArrowReade
     adapt(file, &footer)
 }
 
-/// Returns the footer without statistics, from the cache if possible.
+/// Returns the footer without statistics, from the cache if possible. While another reader loads it, this one waits as if
+/// for the store: it gives up its compute thread, and hears of a cancel.
 pub fn for_decoding(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
-    CACHE.get_or_insert_with(&(file.identity().clone(), with_page_index), || {
-        let options = options().with_column_stats_policy(SkipAll);
-        let footer = ArrowReaderMetadata::load(
-            &DepthChecked(file),
-            options.with_offset_index_policy(page_index(with_page_index)),
-        )?;
-        adapt(file, &footer)
-    })
+    let key = (file.identity().clone(), with_page_index);
+    loop {
+        match CACHE.get_value_or_guard(&key, Some(WAIT_CHECK_PERIOD)) {
+            GuardResult::Value(footer) => return Ok(footer),
+            GuardResult::Guard(slot) => return load(file, with_page_index).inspect(|it| _ = slot.insert(it.clone())),
+            GuardResult::Timeout => check_wait().map_err(|stop| ParquetError::External(Box::new(stop)))?,
+        }
+    }
+}
+
+/// Like [`for_decoding`], but only the one reader that loads the footer takes a thread.
+pub async fn for_prefetching(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, Failure> {
+    static LOADERS: WaitingPool = WaitingPool::new();
+    let (key, file) = ((file.identity().clone(), with_page_index), file.clone());
+    CACHE.get_or_insert_async(&key, LOADERS.run(move || guarded(&file, || load(&file, with_page_index)))).await
+}
+
+fn load(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
+    let options = options().with_column_stats_policy(SkipAll).with_offset_index_policy(page_index(with_page_index));
+    adapt(file, &ArrowReaderMetadata::load(&DepthChecked(file), options)?)
 }
 
 /// The row group that holds a block, and the block's first row in it.

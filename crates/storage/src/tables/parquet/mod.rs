@@ -28,7 +28,7 @@ use parquet::file::reader::{ChunkReader, Length};
 pub use self::decode::{open, read_dictionary};
 pub use self::footer::{evict_footers, limit_cached_footers};
 pub use self::inspect::inspect;
-pub use self::ranges::ranges;
+pub use self::ranges::{ranges, ranges_to_prefetch};
 pub use self::row_bytes::batch_rows_max;
 pub use self::writers::STATISTICS_RULES;
 use super::files::{FileStream, OpenFile};
@@ -45,6 +45,10 @@ pub fn has_magic(file: &OpenFile) -> Result<bool, Failure> {
 /// corruption.
 fn guarded<T>(file: &OpenFile, work: impl FnOnce() -> Result<T, ParquetError>) -> Result<T, Failure> {
     match catch_unwind(AssertUnwindSafe(work)) {
+        // The task was stopped, which says nothing of the file.
+        Ok(Err(ParquetError::External(ref error))) if let Some(stop) = error.downcast_ref::<Failure>() => {
+            Err(stop.clone())
+        }
         Ok(result) => result.map_err(|error| file.failure(error)),
         Err(panic) => {
             let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

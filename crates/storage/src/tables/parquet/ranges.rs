@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use arrow::datatypes::FieldRef;
 use firstlight_model::Failure;
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::errors::ParquetError;
 use parquet::file::page_index::offset_index::PageLocation;
 
@@ -14,15 +15,44 @@ use crate::tables::index::Block;
 /// The ranges of whole column chunks or, for part of a row group with a page index, of their dictionaries and the pages
 /// that overlap the block.
 pub fn ranges(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Vec<Range<u64>>, Failure> {
+    let mut footer = guarded(file, || footer::for_decoding(file, false))?;
+    if is_part_of_a_group(file, &footer, block)? {
+        footer = guarded(file, || footer::for_decoding(file, true))?;
+    }
+    ranges_in(file, &footer, block, fields)
+}
+
+/// Like [`ranges`], without blocking.
+pub async fn ranges_to_prefetch(
+    file: &OpenFile,
+    block: Block,
+    fields: &[FieldRef],
+) -> Result<Vec<Range<u64>>, Failure> {
+    let mut footer = footer::for_prefetching(file, false).await?;
+    if is_part_of_a_group(file, &footer, block)? {
+        footer = footer::for_prefetching(file, true).await?;
+    }
+    ranges_in(file, &footer, block, fields)
+}
+
+fn is_part_of_a_group(file: &OpenFile, footer: &ArrowReaderMetadata, block: Block) -> Result<bool, Failure> {
+    guarded(file, || {
+        let (group, _) = footer::group_of(footer.metadata(), block)?;
+        Ok(footer.metadata().row_group_num_rows(group)? as u64 != block.weight)
+    })
+}
+
+fn ranges_in(
+    file: &OpenFile,
+    footer: &ArrowReaderMetadata,
+    block: Block,
+    fields: &[FieldRef],
+) -> Result<Vec<Range<u64>>, Failure> {
     guarded(file, || -> Result<_, ParquetError> {
-        let mut footer = footer::for_decoding(file, false)?;
         let (group, first_row) = footer::group_of(footer.metadata(), block)?;
         let first_row = first_row as u64;
-        if footer.metadata().row_group_num_rows(group)? as u64 != block.weight {
-            footer = footer::for_decoding(file, true)?;
-        }
         let (page_index, mut ranges) = (footer.metadata().page_index_for_row_group(group), Vec::new());
-        let roots = footer::roots_of(&footer, fields);
+        let roots = footer::roots_of(footer, fields);
         for (leaf, column) in footer.metadata().row_group(group).columns().iter().enumerate() {
             if !roots.contains(&footer.parquet_schema().get_column_root_idx(leaf)) {
                 continue;

@@ -23,7 +23,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{CHEAP_FILES_MAX, Occasion, Snapshot, SnapshotSource, SourceState};
-use crate::objects::{self, Address};
+use crate::objects::{Address, WaitingPool};
 use crate::tables::files::{FileEntry, Folder};
 use crate::tables::indexing::indexing_threads;
 use crate::tables::inspection::BlockSizes;
@@ -90,12 +90,13 @@ pub(super) fn detect(path: &str) -> Result<Option<LogFormat>, Failure> {
 #[async_trait]
 impl SnapshotSource for LogSource {
     async fn poll(&self, known_commit: Option<String>) -> Result<SourceState, Failure> {
+        static POLLERS: WaitingPool = WaitingPool::new();
         let (format, definition) = (self.format, self.definition.clone());
-        objects::blocking(move || match format {
+        let poll = move || match format {
             LogFormat::Delta => delta::poll(&definition, known_commit.as_deref()),
             LogFormat::Iceberg => iceberg::poll(&definition.path),
-        })
-        .await
+        };
+        POLLERS.run(poll).await
     }
 
     fn snapshot(&self, previous: Option<&Table>, _: Occasion) -> Result<Snapshot, Failure> {
