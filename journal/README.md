@@ -102,6 +102,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 330 [A top k's sampled rows travel as rows](330-sparse-pages.md)
 - 331 [A refresh from the keys that changed](331-refreshing-from-changes.md)
 - 332 [Large state's CPU: what a lasting table would gain](332-large-state-a-third-time.md)
+- 630 [No circle of waits](630-no-circle-of-waits.md)
+- 631 [Who pays for a shortage of memory](631-who-pays-for-a-shortage.md)
 
 ## Estimates, and the wait for one
 

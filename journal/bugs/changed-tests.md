@@ -214,3 +214,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Second reader, by reading: as strict. A page, a step and the data all grow fourfold.
 - `tests/faults/test_resumed_streams.py::test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys` now shares its set-up with two new tests. Second reader: as strict, with the same steps and demands.
 - `tests/streams/test_sinks.py::error_of` waited for a sink's error, and then read it again. A full run failed when the sink rightly recovered between the two reads. It now returns the error that it saw, and every demand is the same. Awaiting a second reader.
+- `crates/node/src/scheduler/pool.rs::a_task_that_is_preempted_on_top_of_another_inherits_its_priority` denied a job its permits by marking it as waiting, which [was the bug](hangs-nested-helpers-wait-for-a-permit.md). An endless task of that job now goes before them, with the same demand. Awaiting a second reader.
+- `crates/compute/src/budget/tests.rs::the_tables_that_another_continuous_job_joins_to_only_delay_a_window` demanded that a window of no bytes fail for good beside its own job's tables, which [fit the node](windows-fail-for-anothers-memory.md). Its windows now have 250 and 500 MiB, with the same two demands. Awaiting a second reader.

@@ -138,7 +138,6 @@ NEIGHBOURS = {
 
 
 @pytest.mark.parametrize("neighbour", NEIGHBOURS.values(), ids=NEIGHBOURS)
-@known_bug("windows-fail-for-anothers-memory")
 def test_another_jobs_memory_only_delays_a_window(tmp_path, tables, neighbour):
     """The window needs about 220 MiB for a moment. The other job holds 60."""
     size = 55 * MIB
@@ -170,7 +169,6 @@ def test_another_jobs_memory_only_delays_a_window(tmp_path, tables, neighbour):
         pytest.param("plain", 40, id="control, small footers"),
     ],
 )
-@known_bug("hangs-cold-rush-fills-the-blocking-pool")
 def test_a_rush_on_a_cold_table_in_s3_ends(tmp_path, bucket, tables, table, count):
     """There is no fault. Each request to the store takes 50 ms, as is usual for S3."""
     with cluster_with(bucket, tmp_path, nodes=1, threads=4, memory="4GiB") as (cluster, proxy):
@@ -196,7 +194,6 @@ def test_a_rush_on_a_cold_table_in_s3_ends(tmp_path, bucket, tables, table, coun
 
 
 @pytest.mark.parametrize("count", [pytest.param(60, id="sixty queries"), pytest.param(4, id="control, four queries")])
-@known_bug("hangs-cold-rush-fills-the-blocking-pool")
 def test_a_rush_on_a_sampled_table_ends_on_a_node_that_has_lost_its_folder(tmp_path, bucket, count):
     """The usual layout: the table has its sample, and `--store` is in S3 too."""
     reference = data.write_reference(Firstlight(), tmp_path / "tables", 400_000, block_rows=2048)
@@ -247,7 +244,6 @@ NESTED = f"""SELECT region, max(v) AS v, count(*) AS n
         pytest.param(1, 2, ONE_JOIN, id="control, one join"),
     ],
 )
-@known_bug("hangs-nested-helpers-wait-for-a-permit")
 def test_a_join_with_two_small_tables_ends(tmp_path, tables, nodes, threads, sql):
     """It takes a second or two, or never ends. About one run in three hangs, so there are twenty."""
     expected = tables.expected(sql)
@@ -264,7 +260,6 @@ def test_a_join_with_two_small_tables_ends(tmp_path, tables, nodes, threads, sql
 
 
 @pytest.mark.parametrize("autocommit", [pytest.param(False, id="psycopg's default"), pytest.param(True, id="control")])
-@known_bug("memory-ended-job-keeps-its-program")
 def test_a_finished_query_of_an_idle_session_keeps_no_other_waiting(tmp_path, tables, autocommit):
     expected = tables.expected(NOTES)
     with cluster_in(tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:

@@ -64,7 +64,6 @@ def large_answer(tmp_path: Path, **options) -> dict:
 
 
 @pytest.mark.parametrize("case", ["sent", "control_with_an_output"])
-@known_bug("memory-partial-results-kill-coordinators")
 def test_a_large_answer_leaves_its_coordinator_under_twice_its_memory(tmp_path, case):
     body = large_answer(tmp_path, **({} if case == "sent" else {"output": str(tmp_path / "out" / "rows")}))
     with cluster_in(tmp_path, nodes=3, threads=1, memory="256MiB") as cluster:
@@ -75,7 +74,6 @@ def test_a_large_answer_leaves_its_coordinator_under_twice_its_memory(tmp_path, 
 
 
 @pytest.mark.parametrize("case", ["program", "query", "control_blocking_query"])
-@known_bug("memory-partial-results-kill-coordinators")
 def test_a_job_with_a_large_answer_does_not_kill_node_after_node(tmp_path, notes, case):
     """Nodes of 256 MiB are killed at 640 MiB, and restarted. The job may fail, but must not be passed on."""
     query = {"sql": "SELECT id, repeat(note, 3) AS note FROM notes", "reducers": 200, "every": "4s"}
@@ -101,7 +99,6 @@ def test_a_job_with_a_large_answer_does_not_kill_node_after_node(tmp_path, notes
         pytest.param(3, 1, False, id="control_three_threads"),
     ],
 )
-@known_bug("memory-early-answer-fails-its-job")
 def test_an_early_answer_does_not_fail_a_job_whose_exact_answer_fits(tmp_path, notes, nodes, threads, blocking):
     with cluster_in(tmp_path, nodes=nodes, threads=threads, memory="256MiB") as cluster:
         cluster.add_table("notes", notes)

@@ -5,11 +5,11 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, StringArray};
+use arrow::array::{ArrayBuilder, RecordBatch, StringBuilder};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use firstlight_compute::output::{Output, Part, PartFile};
-use firstlight_compute::{ArrowRows, Coverage, ProgramAnswer, Result};
+use firstlight_compute::{ArrowRows, Coverage, ProgramAnswer, Result, budget};
 use firstlight_model::Failure;
 use firstlight_model::api::Counters;
 use serde::{Deserialize, Serialize};
@@ -84,7 +84,7 @@ impl<'a> ReducerOutput<'a> {
     pub(super) fn finish(self, counters: Counters) -> Result<Bytes> {
         let part = self.file.map(|(part_file, _)| part_file.finish()).transpose()?;
         postcard::to_stdvec(&PartialResult { part, counters, ..self.partial })
-            .map(Bytes::from)
+            .map(|bytes| bytes.into_boxed_slice().into())
             .map_err(serialization_failure)
     }
 }
@@ -124,11 +124,17 @@ impl LineSink for ReducerOutput<'_> {
 pub(super) fn finish(partitions: &[Bytes], coverage: &Coverage, receipt: bool) -> Result<ProgramAnswer> {
     let mut all = PartialResult::default();
     let mut parts = Vec::new();
+    let (mut keys, mut values) = (StringBuilder::new(), StringBuilder::new());
     for bytes in partitions {
+        // It is copied once as it is read, and once more into the columns.
+        budget::reserve(2 * bytes.len())?;
         let partial: PartialResult = postcard::from_bytes(bytes).map_err(serialization_failure)?;
-        let room = if coverage.complete { usize::MAX } else { ROWS_IN_AN_ESTIMATE - all.rows.len() };
+        let room = if coverage.complete { usize::MAX } else { ROWS_IN_AN_ESTIMATE - keys.len() };
         all.row_count += partial.row_count;
-        all.rows.extend(partial.rows.into_iter().take(room));
+        for KeyValue { key, value } in partial.rows.into_iter().take(room) {
+            keys.append_value(key);
+            values.append_value(value);
+        }
         parts.extend(partial.part);
         count_all(&mut all.counters, &partial.counters);
     }
@@ -137,8 +143,8 @@ pub(super) fn finish(partitions: &[Bytes], coverage: &Coverage, receipt: bool) -
     }
     stage_digests::check_digests(&mut all.counters)?;
 
-    let keys = StringArray::from_iter_values(all.rows.iter().map(|row| &row.key));
-    let values = StringArray::from_iter_values(all.rows.iter().map(|row| &row.value));
+    budget::reserve(keys.values_slice().len() + values.values_slice().len())?;
+    let (keys, values) = (keys.finish(), values.finish());
     let batch =
         RecordBatch::try_new(schema(), vec![Arc::new(keys), Arc::new(values)]).map_err(serialization_failure)?;
     let rows = ArrowRows::encode(&batch)?;

@@ -126,13 +126,13 @@ pub(super) fn on_growth() {
     task::with_account(|Account { budget, charges }| {
         let limit_bytes = budget.0.limit_bytes;
         if heap::process_bytes() > limit_bytes / 4 * 5 && charges.bytes() > limit_bytes / 2 {
-            // A shortage must not end a continuous job. Its next check fails only this task, or this window.
-            let is_continuous = charges.spender != Spender::Query;
-            if !is_continuous {
+            // Only a query's own account ends its job. The next check of any other fails a task, a window or an early answer.
+            let spares_job = charges.spender != Spender::Query;
+            if !spares_job {
                 charges.alarms.raise_and_hold(Cause::Memory);
             }
             // The query has been failed by now. If its step goes on regardless, the kernel is about to kill the node.
-            if heap::process_bytes() > limit_bytes / 4 * 7 && (is_continuous || charges.failure.get().is_some()) {
+            if heap::process_bytes() > limit_bytes / 4 * 7 && (spares_job || charges.failure.get().is_some()) {
                 charges.alarms.raise_and_hold(Cause::Runaway);
                 runaway::hold_until_restart();
             }

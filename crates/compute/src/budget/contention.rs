@@ -48,7 +48,7 @@ impl<'a> Standing<'a> {
         let mut standing =
             Standing { own, limit_bytes, rivals_bytes: 0, all_bytes: 0, failed_bytes: 0, is_behind_a_waiter: false };
         let mut is_older = true;
-        for other in accounts.iter().filter_map(Weak::upgrade).filter(|it| it.spender == Spender::Query) {
+        for other in accounts.iter().filter_map(Weak::upgrade).filter(|it| it.spender != Spender::ContinuousJob) {
             if Arc::ptr_eq(&other, own) {
                 is_older = false;
             } else if other.failure.get().is_some() {
@@ -61,6 +61,11 @@ impl<'a> Standing<'a> {
             standing.all_bytes += other.bytes();
         }
         standing
+    }
+
+    /// Whether what the query has asked for so far would fit an empty node.
+    pub(super) fn fits_alone(&self) -> bool {
+        self.own.bytes() <= self.limit_bytes
     }
 
     /// Whether the query could probably never fit, so that nobody should give way for it.
@@ -96,7 +101,7 @@ impl<'a> Standing<'a> {
     fn has_much_to_free(&self) -> bool {
         self.own.spender == Spender::Query
             && is_large(self.own, self.limit_bytes)
-            && !self.is_hopeless()
+            && self.fits_alone()
             && self.is_patient()
     }
 

@@ -3,8 +3,10 @@
 //! A continuous job's own account holds only its loaded program, and never fails. Each of its tasks runs under a new
 //! account, so a failure lasts no longer than the task, and the task is tried again.
 //!
-//! Invariant: such a failure is permanent only if one window, or the loading of the job, is too large by itself.
+//! Invariant: such a failure is permanent only if one window, or the loading of the job, is larger than the node's
+//! whole budget by itself. Nothing else that the node holds has a say in that.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use firstlight_model::Failure;
@@ -24,6 +26,8 @@ pub(super) enum Spender {
     Task,
     /// The computation of one window, or the loading of a continuous job.
     Step,
+    /// A task's work on an [early answer](super::early_answer) of a job that will end.
+    EarlyAnswer,
 }
 
 impl Account {
@@ -37,37 +41,45 @@ impl Account {
         if self.charges.spender == Spender::ContinuousJob { self.sibling(spender) } else { self.clone() }
     }
 
-    fn sibling(&self, spender: Spender) -> Account {
-        let account = self.budget.open(Charges { spender, ..Charges::default() });
+    pub(super) fn sibling(&self, spender: Spender) -> Account {
+        let account =
+            self.budget.open(Charges { spender, helpers: self.charges.helpers.clone(), ..Charges::default() });
         self.charges.alarms.owner().into_iter().fold(account, Account::owned_by)
     }
 }
 
 /// Runs `work`, which computes on one window's data, under an account of its own. If that runs out of memory, the
-/// calling task goes on.
-pub fn for_one_window<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    match task::current() {
-        Some((account, pause)) => account.sibling(Spender::Step).run(pause, work),
-        None => work(),
-    }
+/// calling task goes on. `input_bytes` are already in memory for this window alone, and count towards its size.
+pub fn for_one_window<T>(input_bytes: usize, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let Some((account, pause)) = task::current() else { return work() };
+    let window = account.sibling(Spender::Step);
+    window.charges.input_bytes.store(input_bytes as u64, Relaxed);
+    window.run(pause, work)
 }
 
-/// The failure of `largest`, which is one of the `accounts` on a node that is out of memory.
-pub(super) fn failure_of(largest: &Arc<Charges>, accounts: &[Weak<Charges>], limit_bytes: u64, why: String) -> Failure {
+/// What becomes of a `step`, which is one of the `accounts` of a node that lacks some bytes: it fails for good, fails to be
+/// tried again, or goes on.
+///
+/// It goes on, over the budget, while the rest of the heap is small. A node is never quite empty, so otherwise a window of
+/// nearly the whole budget would wait for ever, and so would one that has yet to grow past it.
+pub(super) fn failure_of_step(
+    step: &Arc<Charges>,
+    accounts: &[Weak<Charges>],
+    (limit_bytes, lacking_bytes): (u64, u64),
+    why: String,
+) -> Option<Failure> {
     let job_of = |account: &Charges| account.alarms.owner().and_then(|owner| owner.job);
-    let is_own = |account: &Arc<Charges>| {
-        Arc::ptr_eq(account, largest)
-            || (account.spender == Spender::ContinuousJob && job_of(account) == job_of(largest))
-    };
-    let live = accounts.iter().filter_map(Weak::upgrade).filter(|account| account.failure.get().is_none());
-    let others = Vec::from_iter(live.filter(|account| !is_own(account)));
-    // A job that will end may hold much that is charged to no account, such as runs that are not yet spilled.
-    let has_rival = others.iter().any(|account| account.spender == Spender::Query)
-        || others.iter().map(|account| account.bytes()).sum::<u64>() > limit_bytes / 4;
-    let is_permanent = match largest.spender {
-        Spender::Query => true,
-        Spender::Step => !has_rival || largest.bytes() > limit_bytes / 4 * 3,
-        Spender::Task | Spender::ContinuousJob => false,
-    };
-    if is_permanent { Failure::Permanent(why) } else { Failure::Transient(why) }
+    let (same_job, others): (Vec<_>, Vec<_>) =
+        accounts.iter().filter_map(Weak::upgrade).partition(|account| job_of(account) == job_of(step));
+    let program = same_job.iter().filter(|account| account.spender == Spender::ContinuousJob);
+    let own_bytes = step.bytes() + step.input_bytes.load(Relaxed) + program.map(|it| it.bytes()).max().unwrap_or(0);
+    if own_bytes > limit_bytes {
+        return Some(Failure::Permanent(why));
+    }
+    // A job that will end may hold much that is charged to no account. With no such job, most of the rest is caches.
+    let may_waiting_help = others.iter().any(|account| account.spender == Spender::Query)
+        || others.iter().map(|account| account.bytes()).sum::<u64>() > limit_bytes / 8;
+    let rest_bytes_max = limit_bytes / if may_waiting_help { 5 } else { 2 };
+    (limit_bytes + lacking_bytes - own_bytes > rest_bytes_max)
+        .then(|| Failure::Transient("a window waits for memory that other work holds".to_owned()))
 }

@@ -24,12 +24,13 @@ const WAIT_WITH_THREAD: Duration = Duration::from_millis(10);
 pub type Help = Box<dyn FnOnce(Pause) + Send>;
 
 /// How many helpers a task may have, and how one is queued.
-pub(super) struct Helpers(usize, Box<dyn Fn(Help) + Send + Sync>);
+#[derive(Clone)]
+pub(super) struct Helpers(usize, Arc<dyn Fn(Help) + Send + Sync>);
 
 impl Account {
     /// Lets this account's tasks `queue` work for at `most` so many other threads.
     pub fn helped_by(self, most: usize, queue: impl Fn(Help) + Send + Sync + 'static) -> Account {
-        self.charges.helpers.get_or_init(|| Helpers(most, Box::new(queue)));
+        self.charges.helpers.get_or_init(|| Helpers(most, Arc::new(queue)));
         self
     }
 }

@@ -14,11 +14,13 @@
 //!
 //! So a query may use whatever the node has free, and none is blamed for a heap that something else has filled. Nor
 //! does one fail if spilling runs, whoever's they are, makes the room, or if it can [wait](contention) for others.
+//! [Early answers](early_answer) and the tasks of [continuous] jobs are stopped before it, since that ends no job.
 
 mod alarm;
 mod contention;
 mod continuous;
 mod cpu_limit;
+mod early_answer;
 mod heap;
 mod helpers;
 pub mod runaway;
@@ -40,6 +42,7 @@ use self::contention::{Contention, Standing};
 use self::continuous::Spender;
 pub use self::continuous::for_one_window;
 pub use self::cpu_limit::{thread_time, within, within_time_and_memory};
+pub use self::early_answer::for_early_answer;
 pub(crate) use self::heap::disown;
 pub use self::heap::{Counting, process_bytes as heap_bytes};
 use self::helpers::Helpers;
@@ -64,7 +67,7 @@ struct Shared {
     spill: OnceLock<Spill>,
 }
 
-/// Frees this many bytes of the heap by spilling runs, if they hold so much.
+/// Frees this many bytes of the heap by spilling runs and evicting caches, if they hold so much.
 type Spill = Box<dyn Fn(u64) + Send + Sync>;
 
 /// One query's working memory on one node. Clones are the same account.
@@ -80,6 +83,8 @@ struct Charges {
     held_bytes: AtomicU64,
     /// The bytes that its tasks are about to allocate.
     reserved_bytes: AtomicU64,
+    /// What is held for a window outside its account.
+    input_bytes: AtomicU64,
     /// Once this is set, every task of the account fails with it.
     failure: OnceLock<Failure>,
     alarms: Alarms,
@@ -103,9 +108,13 @@ impl Budget {
     }
 
     /// Has the budget call `spill` with the bytes that it lacks, before it fails a query.
-    pub fn spilling_with(self, spill: impl Fn(u64) + Send + Sync + 'static) -> Budget {
+    pub fn spill_with(&self, spill: impl Fn(u64) + Send + Sync + 'static) {
         self.0.spill.get_or_init(|| Box::new(spill));
-        self
+    }
+
+    /// The whole budget.
+    pub fn limit_bytes(&self) -> u64 {
+        self.0.limit_bytes
     }
 
     /// Opens an account, which lasts as long as any clone of it.
@@ -147,25 +156,33 @@ impl Budget {
         }
         // The lock is held throughout, so that two threads do not each fail a query for the same excess.
         let accounts = accounts.lock();
-        if let Some((_, live)) = self.shortage(&accounts)
-            && let Some(largest) = live.iter().max_by_key(|account| account.bytes())
-        {
-            let [of_caller, of_largest] = [caller, largest].map(|it| Standing::of(it, &accounts, *limit_bytes));
-            if of_caller.can_wait() && !of_largest.is_hopeless() {
-                return Some(of_caller.give_way());
-            }
-            // The largest gives way at its own next check.
-            if of_largest.can_wait() {
-                return None;
-            }
-            let (needed, limit) = (ByteSize(largest.bytes()), ByteSize(*limit_bytes));
-            let why = format!(
-                "This query ran out of memory: it needs at least {needed} at once on one node, more than is free of that \
-                 node's {limit}. Look for a join, a window or a function whose output is far larger than its input, and \
-                 filter or aggregate before it; or give the nodes more --memory"
-            );
-            _ = largest.failure.set(continuous::failure_of(largest, &accounts, *limit_bytes, why));
-        }
+        let (lacking_bytes, live) = self.shortage(&accounts)?;
+        let largest = live.iter().max_by_key(|account| account.bytes())?;
+        let [of_caller, of_largest] = [caller, largest].map(|it| Standing::of(it, &accounts, *limit_bytes));
+        // The largest account of some kind, if that kind holds enough for its failure to spare the largest of all.
+        let largest_of = |is_of_kind: fn(Spender) -> bool| {
+            let kind = live.iter().filter(|account| is_of_kind(account.spender));
+            let is_enough = kind.clone().map(|account| account.bytes()).sum::<u64>() >= limit_bytes / 16;
+            kind.max_by_key(|account| account.bytes()).filter(|_| is_enough && of_largest.fits_alone())
+        };
+        let victim = match largest_of(|spender| spender == Spender::EarlyAnswer) {
+            Some(early_answer) => early_answer,
+            None if of_caller.can_wait() && !of_largest.is_hopeless() => return Some(of_caller.give_way()),
+            // The largest gives way at its own check.
+            None if of_largest.can_wait() => return Arc::ptr_eq(caller, largest).then(|| of_largest.give_way()),
+            None => largest_of(|spender| spender != Spender::Query).unwrap_or(largest),
+        };
+        let (needed, limit) = (ByteSize(victim.bytes()), ByteSize(*limit_bytes));
+        let why = format!(
+            "This query ran out of memory: it needs at least {needed} at once on one node, more than is free of that \
+             node's {limit}. Look for a join, a window or a function whose output is far larger than its input, and \
+             filter or aggregate before it; or give the nodes more --memory"
+        );
+        _ = victim.failure.set(match victim.spender {
+            Spender::Query | Spender::EarlyAnswer => Failure::Permanent(why),
+            Spender::Task | Spender::ContinuousJob => Failure::Transient(why),
+            Spender::Step => continuous::failure_of_step(victim, &accounts, (*limit_bytes, lacking_bytes), why)?,
+        });
         None
     }
 

@@ -62,12 +62,66 @@ fn the_tables_that_another_continuous_job_joins_to_only_delay_a_window() {
     };
     let (joining, other) = (open("0000000000000001"), open("0000000000000002"));
     joining.charges.held_bytes.fetch_add(300 << 20, Relaxed);
-    let failure_in = |job: &Account| {
+    let failure_in = |job: &Account, mib: u64| {
         let window = job.for_task(Spender::Step);
-        continuous::failure_of(&window.charges, &budget.0.accounts.lock(), 512 << 20, String::new())
+        window.charges.reserved_bytes.fetch_add(mib << 20, Relaxed);
+        let shortage = (512 << 20, (300 + mib - 512) << 20);
+        continuous::failure_of_step(&window.charges, &budget.0.accounts.lock(), shortage, String::new())
     };
-    assert!(matches!(failure_in(&other), Failure::Transient(_)));
-    assert!(matches!(failure_in(&joining), Failure::Permanent(_)));
+    for mib in [250, 500] {
+        assert!(matches!(failure_in(&other, mib), Some(Failure::Transient(_))));
+        assert!(matches!(failure_in(&joining, mib), Some(Failure::Permanent(_))));
+    }
+    assert!(matches!(failure_in(&other, 513), Some(Failure::Permanent(_))));
+}
+
+#[test]
+fn memory_that_is_in_no_account_never_fails_a_window_for_good_and_a_little_does_not_delay_it() {
+    let budget = Budget::new(512 << 20);
+    let window = budget.account().sibling(Spender::Step);
+    window.charges.reserved_bytes.fetch_add(500 << 20, Relaxed);
+    let beside = |mib: u64| {
+        let shortage = (512 << 20, (500 + mib - 512) << 20);
+        continuous::failure_of_step(&window.charges, &budget.0.accounts.lock(), shortage, String::new())
+    };
+    assert!(matches!([beside(50), beside(400)], [None, Some(Failure::Transient(_))]));
+}
+
+#[test]
+fn a_window_that_does_not_fit_beside_a_larger_query_waits_and_spares_it() {
+    let budget = Budget::new(512 << 20);
+    let (query, continuous) = (budget.account(), budget.account().for_continuous_job());
+    query.keep(300 << 20);
+    query.charges.reserved_bytes.fetch_add(20 << 20, Relaxed);
+    // Only reservations count here, so the window's own task stands for the rest of the heap.
+    let outcome = continuous.run(never_pauses(), || {
+        reserve(250 * MIB)?;
+        for_one_window(0, || reserve(280 * MIB))
+    });
+    assert!(matches!(outcome, Err(Failure::Transient(_))) && query.run(never_pauses(), check).is_ok());
+}
+
+#[test]
+fn a_shortage_costs_an_early_answer_even_if_its_job_holds_more() {
+    let outcome = Budget::new(512 << 20).account().run(never_pauses(), || {
+        reserve(400 * MIB)?;
+        let early = [50, 200, 2000].map(|mib| for_early_answer(|| reserve(mib * MIB)));
+        assert_eq!(early, [Ok(Some(())), Ok(None), Ok(None)]);
+        check()
+    });
+    assert_eq!(outcome, Ok(()));
+}
+
+#[test]
+fn a_task_of_nearly_the_whole_budget_gives_way_too() {
+    let budget = Budget::new(512 << 20);
+    let (first, second) = (budget.account(), budget.account());
+    let outcome = first.run(never_pauses(), || {
+        reserve(100 * MIB)?;
+        second.run(never_pauses(), || reserve(480 * MIB))
+    });
+    assert_eq!(outcome, Err(contention::waiting()));
+    assert!(second.run(never_pauses(), || reserve(480 * MIB)).is_ok());
 }
 
 #[test]

@@ -127,13 +127,13 @@ impl Windowed {
         }
         let combined = match failures.into_iter().min() {
             Some(why) => Err(why.clone()),
-            None => attempt(|| self.inner.combine(&pages))?,
+            None => attempt(0, || self.inner.combine(&pages))?,
         };
         Ok(combined.map_or_else(|why| PaneState::failed_in_place_of(&parts, why, self.partitions), PaneState::Rows))
     }
 
     fn map_pane(&self, pane: Pane, batches: &[RecordBatch]) -> Result<PaneState> {
-        let mapped = attempt(|| self.inner.map_pane(pane, batches))?;
+        let mapped = attempt(0, || self.inner.map_pane(pane, batches))?;
         Ok(mapped.map_or_else(|why| PaneState::failed_everywhere(why, self.partitions), PaneState::Rows))
     }
 
@@ -170,15 +170,17 @@ impl Windowed {
                 Err(why) => return Ok(Err(why.clone())),
             };
         }
-        attempt(|| self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &coverage_of_window(coverage, window)))
+        attempt(0, || {
+            self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &coverage_of_window(coverage, window))
+        })
     }
 }
 
 /// Runs the inner program over one window's or one pane's data. A failure that would recur is the inner error. One
-/// that may pass is the outer error, and only delays the window.
-fn attempt<T>(work: impl FnOnce() -> Result<T>) -> Result<Result<T, String>> {
+/// that may pass is the outer error, and only delays the window. See [`budget::for_one_window`] for `input_bytes`.
+fn attempt<T>(input_bytes: usize, work: impl FnOnce() -> Result<T>) -> Result<Result<T, String>> {
     let crashed = |_| Err(Failure::Permanent("the query crashed; this is a bug, please report it".to_owned()));
-    match catch_unwind(AssertUnwindSafe(|| budget::for_one_window(work))).unwrap_or_else(crashed) {
+    match catch_unwind(AssertUnwindSafe(|| budget::for_one_window(input_bytes, work))).unwrap_or_else(crashed) {
         Ok(value) => Ok(Ok(value)),
         Err(Failure::Permanent(why)) => Ok(Err(abridge(why, ERROR_BYTES_MAX))),
         Err(failure) => Err(failure),
@@ -258,8 +260,12 @@ impl Program for Windowed {
             let by_window: Result<Vec<Bytes>, String> =
                 partitions_partials.iter().filter_map(|partials| partials.by_window.get(&window).cloned()).collect();
             let coverage = coverage_of_window(coverage, window);
-            by_window
-                .map_or_else(|why| Ok(Err(why)), |it| attempt(|| self.inner.finish_window(&it, &coverage, carried)))
+            // They are held both as they came and decoded.
+            let input_bytes = 2 * by_window.iter().flatten().map(Bytes::len).sum::<usize>();
+            by_window.map_or_else(
+                |why| Ok(Err(why)),
+                |it| attempt(input_bytes, || self.inner.finish_window(&it, &coverage, carried)),
+            )
         };
         let (to_publish, until) = self.to_publish(&held, &coverage.windows);
         let closed = to_publish.into_iter().map(|window| Ok((window, finish(window, &mut carried)?)));

@@ -43,7 +43,8 @@ pub(crate) enum PeerRequest {
     /// once the receiver reads.
     Slice { slice: Slice, is_paced: bool },
     /// The caller sends a partition's partial result at cut `seq`. The reply is an [`ACKNOWLEDGEMENT`].
-    PartialResult { reduce_task: ReduceTask, seq: u64 },
+    /// It is read only if the coordinator has `room_bytes` for it. A continuous job's is always read.
+    PartialResult { reduce_task: ReduceTask, seq: u64, room_bytes: Option<u64> },
     /// Fetches retained runs for a reducer that is being rebuilt. The reply is a label within `wanted` and its digest,
     /// then that partition's pages of it.
     RetainedRuns { partition: Partition, wanted: Label },

@@ -28,7 +28,7 @@ use crate::cluster::health::Watch;
 use crate::cluster::records::{Halt, Stored};
 use crate::cluster::wire::{Message, encode};
 use crate::jobs::event::{EncodedEvent, JobUpdate};
-use crate::jobs::job::Job;
+use crate::jobs::job::{Job, Loaded};
 
 /// Batches reports on large clusters, where both the cost of a poll and the rate of reports grow with the node count.
 /// After a poll that produced no action, the loop pauses for this many times the poll's duration.
@@ -55,6 +55,8 @@ struct CoordinatorDriver {
     ticket: TicketHolder,
     claim: Claim,
     job: Arc<Job>,
+    /// Keeps the job's program between two answers.
+    _loaded: Arc<Loaded>,
     coordinator: Coordinator,
     /// The nodes that the failure detector watches for this job.
     watch: Watch,
@@ -158,6 +160,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         claim,
         window_driver: WindowDriver::new(&runner, &job),
         provisional: (0, None),
+        _loaded: job.loaded(),
         job,
         coordinator,
         watch: runner.health.watch(),

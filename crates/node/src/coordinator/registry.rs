@@ -17,6 +17,7 @@ use tokio::sync::{broadcast, mpsc};
 
 use crate::cluster::wire::{ACKNOWLEDGEMENT, encode};
 use crate::jobs::event::JobUpdate;
+use crate::jobs::partial_results::{PartialResultSizes, WITHHELD};
 
 /// Room for a few reports from each of a thousand nodes. An input that does not fit is dropped, and its sender repeats
 /// it.
@@ -54,6 +55,7 @@ struct RegistryEntry {
     latest_status: Option<JobUpdate>,
     /// When the next estimate is due. `None` for a job that gives no estimates.
     refresh_due: Option<Instant>,
+    partial_result_sizes: PartialResultSizes,
 }
 
 /// The exclusive right to coordinate one job on this node. Dropping it unregisters the job.
@@ -74,6 +76,11 @@ impl CoordinatorRegistry {
     /// Queues an input for the job's coordinator. Returns false if the job is not claimed here, or its queue is full.
     pub(crate) fn tell(&self, job: JobId, input: CoordinatorInput) -> bool {
         self.0.lock().get(&job).is_some_and(|entry| entry.inputs.try_send(input).is_ok())
+    }
+
+    /// See [`PartialResultSizes::admit`]. `None` if the job is not claimed here.
+    fn admit(&self, job: JobId, task: ReduceTask, seq: u64, bytes: u64, memory_bytes: u64) -> Option<bool> {
+        Some(self.0.lock().get_mut(&job)?.partial_result_sizes.admit(task.partition, seq, bytes, memory_bytes))
     }
 
     /// Subscribes to a job's updates, if the job is claimed here.
@@ -115,6 +122,7 @@ impl Claim {
             latest_estimate: None,
             latest_status: None,
             refresh_due: None,
+            partial_result_sizes: PartialResultSizes::default(),
         });
         Some(Claim { registry: registry.clone(), job, updates, inputs })
     }
@@ -180,9 +188,15 @@ pub(crate) async fn receive_partial_result(
     job: JobId,
     reduce_task: ReduceTask,
     seq: u64,
+    (room_bytes, memory_bytes): (Option<u64>, u64),
     mut call: Call,
 ) {
-    if let Ok(Some(bytes)) = call.recv().await
+    let received = match room_bytes.map_or(Some(true), |it| registry.admit(job, reduce_task, seq, it, memory_bytes)) {
+        Some(true) => call.recv().await.ok().flatten(),
+        Some(false) => Some(WITHHELD.clone()),
+        None => None,
+    };
+    if let Some(bytes) = received
         && registry.tell(job, CoordinatorInput::PartialResult(reduce_task, seq, bytes))
         && call.send(ACKNOWLEDGEMENT).await.is_ok()
     {

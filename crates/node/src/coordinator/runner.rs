@@ -34,6 +34,7 @@ use crate::cluster::wire::encode;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, short_summary, state_of};
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::partial_results::{WITHHELD, too_large};
 use crate::jobs::saving::Saver;
 use crate::jobs::{output, result};
 use crate::metrics::Metrics;
@@ -274,13 +275,19 @@ impl CoordinatorRunner {
         if !job.answers_at(&commit) {
             return Ok(FinishedCut::NO_ANSWER);
         }
+        if partial_results.contains(&WITHHELD) {
+            tracing::info!(job = %job.id, "this cut has no answer: there is no memory for its partial results");
+            return if commit.complete { Err(too_large()) } else { Ok(FinishedCut::NO_ANSWER) };
+        }
         let program = self.with_shared_store(|| self.loader.program(&job)).await?;
         // Finishing may write the job's output, so retry it: a transient disk error must not fail the whole job.
         let attempt = || {
             let (program, partial_results, coverage) = (program.clone(), partial_results.clone(), coverage_of(&commit));
-            self.loader.pool_for(&job).run_task(Priority::QuickOf(job.id), self.loader.account(&job), move || {
-                program.finish(&partial_results, &coverage)
-            })
+            let account = self.loader.account(&job);
+            let account = if commit.complete { account } else { account.for_early_answer() };
+            self.loader
+                .pool_for(&job)
+                .run_task(Priority::QuickOf(job.id), account, move || program.finish(&partial_results, &coverage))
         };
         let mut finished = match self.with_shared_store(attempt).await {
             // An error on part of the data, such as a division by zero, may not occur on all of it. Skip this estimate.

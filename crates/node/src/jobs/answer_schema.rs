@@ -36,7 +36,7 @@ impl ProgramLoader {
                 return Ok(sample_build::answer_schema());
             }
             // A query's program does not mark its key columns, and every node must name the same ones.
-            if let Some(program) = job.loaded_program().filter(|_| !matches!(job.plan.work, Work::Sql(_))) {
+            if let Some(program) = job.loaded().program().filter(|_| !matches!(job.plan.work, Work::Sql(_))) {
                 return Ok(program.schema());
             }
             if let Some(stored) = self.records.answer_schema(job.id).await? {

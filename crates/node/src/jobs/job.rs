@@ -34,12 +34,40 @@ pub(crate) struct Job {
     pub(crate) derivation: Mutex<Option<Box<Derivation>>>,
     /// How many bad records the tables that a continuous query joins to have. It is set before the program is.
     pub(crate) skipped_in_joined: OnceLock<u64>,
-    /// The memory account and the program are made when they are first needed, by the loader.
-    pub(super) account: OnceLock<Account>,
+    loaded: Mutex<Weak<Loaded>>,
+}
+
+/// A job's memory account and program, which the loader makes when they are first needed.
+///
+/// Only the job's worker and coordinator keep this. So it is freed when they end, however long a client holds the [`Job`].
+#[derive(Default)]
+pub(crate) struct Loaded {
     pub(super) program: OnceCell<Arc<dyn Program>>,
+    pub(super) account: OnceLock<Account>,
+}
+
+impl Loaded {
+    /// The job's program, if it has been loaded on this node.
+    pub(crate) fn program(&self) -> Option<&Arc<dyn Program>> {
+        self.program.get()
+    }
+
+    /// Gives the job a test's own program, in place of the one that its plan describes.
+    #[cfg(test)]
+    pub(crate) fn preload(&self, program: Arc<dyn Program>) {
+        assert!(self.program.set(program).is_ok());
+    }
 }
 
 impl Job {
+    /// The job's account and program, which stay on this node for as long as anybody holds the result.
+    pub(crate) fn loaded(&self) -> Arc<Loaded> {
+        let mut shared = self.loaded.lock();
+        let loaded = shared.upgrade().unwrap_or_default();
+        *shared = Arc::downgrade(&loaded);
+        loaded
+    }
+
     /// Where a partition's checkpoints are in the shared store. The plan's nonce is part of it, so what an earlier plan
     /// with the same job id left behind is never read. Nor is another build's state, if the job outlives an upgrade.
     pub(crate) fn checkpoint_prefix(&self, partition: Partition) -> String {
@@ -50,17 +78,6 @@ impl Job {
     /// Where the rows of a large exact answer are spilled. It is among the checkpoints, and so is deleted with them.
     pub(super) fn result_spill_prefix(&self) -> String {
         format!("{}/result_spill/{:016x}", checkpoints_prefix(self.id), self.plan.nonce)
-    }
-
-    /// Gives the job a test's own program, in place of the one that its plan describes.
-    #[cfg(test)]
-    pub(crate) fn preload(&self, program: Arc<dyn Program>) {
-        assert!(self.program.set(program).is_ok());
-    }
-
-    /// The job's program, if it has been loaded on this node.
-    pub(crate) fn loaded_program(&self) -> Option<&Arc<dyn Program>> {
-        self.program.get()
     }
 
     /// Whether the job answers at this cut. A blocking job commits as it goes, but answers only once.
@@ -148,8 +165,7 @@ impl Jobs {
             answer_schema: OnceCell::new(),
             derivation: Mutex::default(),
             skipped_in_joined: OnceLock::new(),
-            account: OnceLock::new(),
-            program: OnceCell::new(),
+            loaded: Mutex::default(),
         });
         jobs.insert(id, Arc::downgrade(&job));
         job

@@ -55,7 +55,7 @@ impl ProgramLoader {
     /// Like [`Self::program`], but says if the failure is permanent, whatever the kind of job.
     pub(crate) async fn try_program(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
         // Boxed, or every future that may have to load the program would have room for all that this takes.
-        job.program.get_or_try_init(|| Box::pin(self.load(job))).await.cloned()
+        job.loaded().program.get_or_try_init(|| Box::pin(self.load(job))).await.cloned()
     }
 
     /// Works out the columns of the job's answer from its inputs. A batch query is not loaded for this, because loading
@@ -77,7 +77,7 @@ impl ProgramLoader {
                 self.pool.helping(job.id, account)
             }
         };
-        job.account.get_or_init(open).clone()
+        job.loaded().account.get_or_init(open).clone()
     }
 
     /// The threads that run the job. Users' programs have their own, so that one that hangs holds up no query.

@@ -9,6 +9,7 @@
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `sample_plan`, `sample_build` | the plan and the program of the job that builds a table's sample |
 //! | `sample_shuffle` | how a sample's rows travel from that job's mappers to its reducers |
+//! | `partial_results` | bounds the memory that a job's partial results take |
 //! | `event` | what a job tells its clients, as nodes send and store it |
 //! | `receipt` | the plan of a job's receipts, and its stored copy |
 //! | `result` | a job's final result in the shared store |
@@ -22,6 +23,7 @@ pub(crate) mod job;
 pub(crate) mod joined;
 pub(crate) mod loader;
 pub(crate) mod output;
+pub(crate) mod partial_results;
 pub(crate) mod receipt;
 pub(crate) mod result;
 mod sample_build;

@@ -127,7 +127,7 @@ impl Node {
         let run_store = RunStore::new(&settings.dir.join("spills"), limits)?;
         let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
-        let budget = Budget::new(settings.memory.as_u64()).spilling_with(run_store.spiller());
+        let budget = Budget::new(settings.memory.as_u64());
         objects::set_wait_check(budget::check_while_waiting);
         let lifecycle = Lifecycle::on_current_runtime();
         let program_pool =
@@ -158,6 +158,14 @@ impl Node {
         let quota = settings.saved_table_bytes();
         let catalog =
             Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache, quota));
+        let (spill_runs, caches, limit_bytes) = (run_store.spiller(), Arc::downgrade(&catalog), budget.limit_bytes());
+        budget.spill_with(move |lacking_bytes| {
+            // What is only reserved is not in the heap yet, so the cache would not shrink for it by itself.
+            if let Some(catalog) = caches.upgrade().filter(|_| lacking_bytes < limit_bytes) {
+                catalog.decoded().resize_for(limit_bytes + lacking_bytes);
+            }
+            spill_runs(lacking_bytes);
+        });
         Box::pin(catalog.load_indexes()).await;
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.

@@ -64,8 +64,9 @@ impl Router {
                 }
             }
             PeerRequest::Pull(pull) => self.spawn(self.workers.clone().serve_pull(job, from, pull, call)),
-            PeerRequest::PartialResult { reduce_task, seq } => {
-                self.spawn(coordinator::receive_partial_result(self.coordinators.clone(), job, reduce_task, seq, call))
+            PeerRequest::PartialResult { reduce_task, seq, room_bytes } => {
+                let (registry, room) = (self.coordinators.clone(), (room_bytes, self.workers.memory_bytes()));
+                self.spawn(coordinator::receive_partial_result(registry, job, reduce_task, seq, room, call))
             }
             PeerRequest::FollowFor(coordinator) => {
                 self.spawn(follow::forward_updates(self.exchange.clone(), job, coordinator, call))

@@ -162,12 +162,22 @@ impl Pool {
         priority: Priority,
         task: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
+        self.spawn_with(RunQueue::push, priority, task)
+    }
+
+    /// Spawns a task whose steps join the run queue by `push`.
+    pub(super) fn spawn_with<T: Send + 'static>(
+        &self,
+        push: fn(&mut RunQueue<Runnable>, Priority, Runnable),
+        priority: Priority,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         let shared = self.0.clone();
         // This is called whenever the task is woken, and queues its next step.
         let schedule = move |step| {
             let wants_extra_threads = {
                 let mut state = shared.state.lock();
-                state.queue.push(priority, step);
+                push(&mut state.queue, priority, step);
                 state.wants_extra_threads || state.holds_up_a_burst()
             };
             if !shared.work_arrived.notify_one() && wants_extra_threads {
@@ -375,8 +385,12 @@ mod tests {
             state.queue.set_demand(job, Demand::of_tasks(Class::Finishing));
             state.chunk_sources.insert(job, Arc::new(NoChunks));
         }
-        // The run queue now gives this job no permits, as it would in a long rush of new queries.
-        pool.0.state.lock().queue.set_waiting(stalled, true);
+        // This task goes before the job's permits, so it gets none, as in a long rush of new queries.
+        let _endless = pool.spawn(Priority::Answer(stalled), async {
+            loop {
+                yield_now().await;
+            }
+        });
         let (same_pool, account) = (pool.clone(), pool.account());
         let pause = pool.pause(Priority::Of(stalled), Default::default());
         let until_preempted = || {

@@ -6,6 +6,7 @@
 //! is prioritised and charged as one.
 //!
 //! A task that waits for a service leaves the pool in the same way, but at once, and holds no permit until it goes on.
+//! So does one that waits for its helpers. A job with many such tasks starts no more, but is still granted permits.
 //!
 //! Invariant: preemption adds no thread that computes, unless the pool has stalled. That exception
 //! resolves a priority inversion: the pool's threads may all be blocked on a lock that a preempted task holds, and then
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use async_task::Task;
 use firstlight_compute::budget::{self, Account, Pause};
 use firstlight_model::{Failure, JobId};
-use firstlight_protocol::Priority;
+use firstlight_protocol::{Priority, RunQueue};
 use tokio_util::sync::CancellationToken;
 
 use super::pool::{Pool, STACK_BYTES, UNREGISTERED, UNREGISTERED_AT_FIRST, failure_of_panic};
@@ -49,6 +50,11 @@ impl Pool {
     /// A new account on this node's memory budget.
     pub(crate) fn account(&self) -> Account {
         self.0.budget.account()
+    }
+
+    /// The whole of that budget.
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.0.budget.limit_bytes()
     }
 
     /// Lets the tasks of a `job`, whose `account` this is, share their work with the pool's other threads.
@@ -184,7 +190,7 @@ impl Pool {
         let (lender, permit) = channel();
         let request = |priority| {
             let lender = lender.clone();
-            self.spawn(priority, async move {
+            self.spawn_with(RunQueue::push_resumption, priority, async move {
                 let (permit, released) = channel::<()>();
                 if lender.send(permit).is_ok() {
                     _ = released.recv();
@@ -232,12 +238,40 @@ impl Pool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::thread::current;
 
     use firstlight_compute::budget::Budget;
     use parking_lot::Mutex;
 
     use super::*;
+
+    /// Runs `work` on a helper, while the caller waits for it.
+    fn on_a_helper(work: impl Fn() -> Result<(), Failure> + Send + Sync + 'static) -> Result<(), Failure> {
+        let (caller, both) = (current().id(), Barrier::new(2));
+        let item = move |_| {
+            both.wait();
+            if current().id() == caller { Ok(()) } else { work() }
+        };
+        budget::in_parallel(0..2, item).map(drop)
+    }
+
+    #[tokio::test]
+    async fn a_preempted_helper_goes_on_though_as_many_tasks_wait_for_it_as_there_are_threads() {
+        let pool = Pool::start(2, Budget::new(1 << 40)).unwrap();
+        let account = pool.helping(UNREGISTERED, pool.account());
+        let innermost = || {
+            while PREEMPTIONS.get() < 20 {
+                budget::check()?;
+            }
+            Ok(())
+        };
+        let nested = move || on_a_helper(move || on_a_helper(innermost));
+        let task = pool.run_task(Priority::Answer(UNREGISTERED), account, nested);
+        tokio::time::timeout(Duration::from_secs(60), task).await.expect("the pool is deadlocked").unwrap();
+        pool.stop();
+    }
 
     #[tokio::test]
     async fn a_task_that_is_preempted_with_a_lock_that_every_thread_wants_still_ends() {

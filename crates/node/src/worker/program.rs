@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_compute::budget::Pause;
+use firstlight_compute::budget::{self, Pause};
 use firstlight_compute::runs::Combine;
 use firstlight_compute::{
     Changes, Coverage, EarlyResult, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage,
@@ -14,6 +14,7 @@ use firstlight_compute::{
 use firstlight_model::{Chunk, Failure, StageId};
 
 use super::scope::JobScope;
+use crate::jobs::partial_results::WITHHELD;
 
 /// A job's program that, between any two pages, yields to more urgent work, and fails if the job has ended.
 pub(super) struct YieldingProgram {
@@ -91,7 +92,8 @@ impl Program for YieldingProgram {
     }
 
     fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> Result<EarlyResult> {
-        self.program.reduce_early(self.pausing(state), coverage)
+        let result = budget::for_early_answer(|| self.program.reduce_early(self.pausing(state), coverage))?;
+        Ok(result.unwrap_or_else(|| EarlyResult::alone(WITHHELD.clone(), coverage)))
     }
 
     fn reduce_changes(
@@ -101,7 +103,7 @@ impl Program for YieldingProgram {
         coverage: &Coverage,
     ) -> Result<Option<EarlyResult>> {
         let changes = Changes { before: self.pausing(changes.before), after: self.pausing(changes.after) };
-        self.program.reduce_changes(earlier, changes, coverage)
+        Ok(budget::for_early_answer(|| self.program.reduce_changes(earlier, changes, coverage))?.flatten())
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {

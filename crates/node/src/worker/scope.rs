@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use firstlight_compute::budget::Account;
 use firstlight_compute::runs::{RunStore, Snapshot};
 use firstlight_compute::{HashRange, Program, Result};
 use firstlight_model::Partition;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::refresh::LastResults;
-use crate::jobs::job::Job;
+use crate::jobs::job::{Job, Loaded};
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::partial_results::{PartialResultSizes, WITHHELD};
 use crate::scheduler::{Pool, Priority};
 
 /// State of this size is merged in about the time that one chunk takes to map.
@@ -23,23 +26,27 @@ const LAST_EVALUATIONS_AT_ONCE: usize = 64;
 /// A job, with the threads, memory and storage that its code runs on.
 pub(super) struct JobScope {
     pub(super) job: Arc<Job>,
+    pub(super) loaded: Arc<Loaded>,
     pub(super) run_store: RunStore,
     /// Cancelled when the job's worker ends, which stops all its tasks.
     pub(super) ended: CancellationToken,
     /// Bounds the threads and the memory that evaluations hold while they wait to write their rows.
     pub(super) last_evaluations: Semaphore,
     pub(super) last_results: LastResults,
+    partial_result_sizes: Mutex<PartialResultSizes>,
     loader: ProgramLoader,
 }
 
 impl JobScope {
     pub(super) fn new(job: Arc<Job>, loader: ProgramLoader, run_store: RunStore) -> JobScope {
         JobScope {
+            loaded: job.loaded(),
             job,
             run_store,
             ended: CancellationToken::new(),
             last_evaluations: Semaphore::new(LAST_EVALUATIONS_AT_ONCE),
             last_results: LastResults::default(),
+            partial_result_sizes: Mutex::default(),
             loader,
         }
     }
@@ -57,6 +64,14 @@ impl JobScope {
     /// The account that the job's working memory is charged to.
     pub(super) fn account(&self) -> Account {
         self.loader.account(&self.job)
+    }
+
+    /// What to keep and send of a partition's partial result at cut `seq`. A cut of windows cannot be left out.
+    pub(super) fn bounded(&self, partition: Partition, seq: u64, partial_result: Bytes) -> Bytes {
+        let (bytes, memory_bytes) = (partial_result.len() as u64, self.pool().memory_bytes());
+        let is_kept = self.job.plan.continuous.is_some()
+            || self.partial_result_sizes.lock().admit(partition, seq, bytes, memory_bytes);
+        if is_kept { partial_result } else { WITHHELD.clone() }
     }
 
     pub(super) fn is_user_code(&self) -> bool {

@@ -143,7 +143,7 @@ impl SharedScan {
             return Some(Box::pin(std::future::ready(Ok(()))));
         }
         let for_riders = self.riders_on(program, block).and_then(|(table, riders)| {
-            let programs = riders.iter().filter_map(|rider| rider.scope.job.loaded_program());
+            let programs = riders.iter().filter_map(|rider| rider.scope.loaded.program());
             let columns = HashSet::<usize>::from_iter(programs.flat_map(|it| it.columns_read(block)));
             table.fetch(block, &Vec::from_iter(columns))
         });
@@ -180,7 +180,7 @@ impl Ride {
         let end = own_thread_time() + allowed;
         for rider in self.riders.iter().take_while(|_| own_thread_time() <= end) {
             let Ok(mut room) = self.room.clone().try_acquire_many_owned(PAGE_BYTES_MAX as u32) else { return };
-            let Some((program, chunk)) = rider.scope.job.loaded_program().zip(rider.claim(self.block)) else {
+            let Some((program, chunk)) = rider.scope.loaded.program().zip(rider.claim(self.block)) else {
                 continue;
             };
             let pause = rider.scope.pool().pause(Priority::Of(self.leader), rider.scope.ended.clone());
@@ -216,8 +216,10 @@ impl Rider {
         let is_due = |progress: &Progress| !progress.has_stopped_riding && !progress.begun.contains(&block);
         job.spec.scan.map_reading(block).is_some()
             && is_due(&self.progress.lock())
-            && job
-                .loaded_program()
+            && self
+                .scope
+                .loaded
+                .program()
                 .and_then(|it| it.scanned_table())
                 .is_some_and(|own| table.has_same_block(own, block))
     }

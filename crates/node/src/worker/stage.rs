@@ -26,11 +26,12 @@ pub(super) fn compute(
     inputs: Vec<Gathered<Data>>,
     pause: Pause,
 ) -> Result<StageResult<Data>> {
-    scope.account().run(pause.clone(), move || {
+    let has_later_cut = commit.as_ref().is_some_and(|commit| !commit.complete);
+    let account = if has_later_cut { scope.account().for_early_answer() } else { scope.account() };
+    account.run(pause.clone(), move || {
         let JobScope { job, run_store, .. } = scope;
         let stage = run.stage_output.stage;
         let merger = |stage| Merger { program: program.clone(), stage, pause: pause.clone() };
-        let has_later_cut = commit.as_ref().is_some_and(|commit| !commit.complete);
         let open_input = |(&input, gathered): (&Input, Gathered<Data>)| -> Result<Arc<dyn StageInput>> {
             // The next cut will read this state again, so merging its runs now saves doing so twice.
             if input == Input::State && has_later_cut {
@@ -50,7 +51,10 @@ pub(super) fn compute(
 
         let pages = with_pauses(stage_of(&*program, stage)?.run(task)?, pause.clone());
         match commit.filter(|_| job.plan.stage_graph.is_last(stage)) {
-            Some(commit) => program.reduce(pages, &coverage_of(&commit)).map(StageResult::PartialResult),
+            Some(commit) => {
+                let result = program.reduce(pages, &coverage_of(&commit))?;
+                Ok(StageResult::PartialResult(scope.bounded(run.reduce_task.partition, commit.seq, result)))
+            }
             None => store_output(run_store, &run.label(), pages, &merger(Some(stage))).map(StageResult::Output),
         }
     })

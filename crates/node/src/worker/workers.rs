@@ -87,6 +87,11 @@ impl Workers {
         }
     }
 
+    /// This node's memory budget.
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.services.pool.memory_bytes()
+    }
+
     /// Receives a slice for one of this node's reducers.
     pub(crate) async fn receive_slice(self: Arc<Self>, job: JobId, slice: Slice, is_paced: bool, call: Call) {
         if let Some(driver) = self.wait_for_reducer(job, &slice).await {

@@ -116,7 +116,7 @@ pub(super) struct JobEntry<E> {
     pub(super) tasks: Tasks<E>,
     /// How many of the job's work items have begun and not ended.
     pub(super) running_items: u32,
-    /// How many of those have given up their threads to wait for a service.
+    /// How many of those have given up their threads to wait, for a service or for each other.
     pub(super) waiting_items: u32,
     /// Where the job is listed: in its own class, among the refreshes, and among the overdue.
     pub(super) places: Places,
@@ -227,7 +227,7 @@ impl<E> JobEntry<E> {
         // A wide job's refresh needs few of the parcels that are on their way, and small ones pass the rest.
         let Demand { width, urgency, has_stage, .. } = self.demand;
         let shuffle = is_any_wanted || width as usize <= NARROW_NODES_MAX || urgency == Urgency::Overdue;
-        Allowed { answer: may_start, stage: may_start && has_stage, shuffle, other: may_start && is_any_wanted }
+        Allowed { start: may_start, stage: may_start && has_stage, shuffle, other: is_any_wanted }
     }
 
     /// This bounds the threads and the memory that one job can take during an outage.

@@ -115,10 +115,19 @@ impl<E> RunQueue<E> {
 
     /// Queues a step of a task. A task of a job that is not registered joins the quick ones.
     pub fn push(&mut self, priority: Priority, task: E) {
+        self.enqueue(priority, task, false);
+    }
+
+    /// Queues a step that lets a preempted work item go on. It runs however many of the job's items are waiting.
+    pub fn push_resumption(&mut self, priority: Priority, task: E) {
+        self.enqueue(priority, task, true);
+    }
+
+    fn enqueue(&mut self, priority: Priority, task: E, resumes: bool) {
         let Some(job) = priority.job().filter(|&job| self.is_registered(job)) else {
             return self.quick.push_back(task);
         };
-        self.update(job, |entry| entry.tasks.push(priority, task));
+        self.update(job, |entry| entry.tasks.push(priority, task, resumes));
     }
 
     /// Counts a work item of `job` that has begun to wait for a service, or has ceased to.

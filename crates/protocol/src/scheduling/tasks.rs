@@ -39,12 +39,42 @@ impl Priority {
     }
 }
 
+/// The steps of long tasks, in order of arrival, each with whether it resumes a work item that has begun.
+///
+/// Such a step is never held back: the items that wait, and so keep others from starting, may be waiting for that one.
+struct LongSteps<E> {
+    steps: VecDeque<(E, bool)>,
+    resuming: usize,
+}
+
+impl<E> LongSteps<E> {
+    fn new() -> Self {
+        LongSteps { steps: VecDeque::new(), resuming: 0 }
+    }
+
+    fn push(&mut self, step: E, resumes: bool) {
+        self.resuming += usize::from(resumes);
+        self.steps.push_back((step, resumes));
+    }
+
+    fn has_any(&self, may_start: bool) -> bool {
+        if may_start { !self.steps.is_empty() } else { self.resuming > 0 }
+    }
+
+    fn take(&mut self, may_start: bool) -> Option<E> {
+        let place = self.steps.iter().position(|&(_, resumes)| may_start || resumes)?;
+        let (step, resumes) = self.steps.remove(place)?;
+        self.resuming -= usize::from(resumes);
+        Some(step)
+    }
+}
+
 /// A queue for each [`Priority`]. `E` is a step of a task.
 pub(super) struct Tasks<E> {
     brief: VecDeque<E>,
-    answer: VecDeque<E>,
+    answer: LongSteps<E>,
     shuffle: VecDeque<E>,
-    other: VecDeque<E>,
+    other: LongSteps<E>,
     /// Whether the job's latest work item is a step of the shuffle.
     is_shuffling: bool,
     shuffle_owed_s: f64,
@@ -53,7 +83,8 @@ pub(super) struct Tasks<E> {
 /// What may be taken besides brief tasks.
 #[derive(Clone, Copy)]
 pub(super) struct Allowed {
-    pub(super) answer: bool,
+    /// Whether a long work item may start, and not only resume.
+    pub(super) start: bool,
     /// Whether a stage waits, to be run in place of a chunk.
     pub(super) stage: bool,
     pub(super) shuffle: bool,
@@ -62,16 +93,17 @@ pub(super) struct Allowed {
 
 impl<E> Tasks<E> {
     pub(super) fn new() -> Self {
-        let (brief, answer, shuffle, other) = Default::default();
+        let (brief, shuffle) = Default::default();
+        let (answer, other) = (LongSteps::new(), LongSteps::new());
         Tasks { brief, answer, shuffle, other, is_shuffling: false, shuffle_owed_s: 0.0 }
     }
 
-    pub(super) fn push(&mut self, priority: Priority, task: E) {
+    pub(super) fn push(&mut self, priority: Priority, task: E, resumes: bool) {
         match priority {
             Priority::QuickOf(_) => self.brief.push_back(task),
-            Priority::Answer(_) => self.answer.push_back(task),
+            Priority::Answer(_) => self.answer.push(task, resumes),
             Priority::Shuffle(_) => self.shuffle.push_back(task),
-            Priority::Of(_) | Priority::Quick => self.other.push_back(task),
+            Priority::Of(_) | Priority::Quick => self.other.push(task, resumes),
         }
     }
 
@@ -80,24 +112,24 @@ impl<E> Tasks<E> {
     }
 
     pub(super) fn has_answers(&self) -> bool {
-        self.has_brief() || !self.answer.is_empty()
+        self.has_brief() || self.answer.has_any(true)
     }
 
     pub(super) fn has_any(&self, allowed: Allowed) -> bool {
-        let has_long = allowed.answer && !self.answer.is_empty() || allowed.other && !self.other.is_empty();
+        let has_long = self.answer.has_any(allowed.start) || allowed.other && self.other.has_any(allowed.start);
         self.has_brief() || allowed.shuffle && !self.shuffle.is_empty() || has_long
     }
 
     /// The next task, or `None` for a stage or a chunk. Tasks go before chunks, since they turn what has been mapped into an answer.
     pub(super) fn take(&mut self, allowed: Allowed) -> Option<E> {
-        let is_answering = allowed.stage || allowed.answer && !self.answer.is_empty();
+        let is_answering = allowed.stage || self.answer.has_any(allowed.start);
         let can_shuffle = allowed.shuffle && !self.has_brief() && !self.shuffle.is_empty();
         self.is_shuffling = can_shuffle && (!is_answering || self.shuffle_owed_s > 0.0);
         if self.is_shuffling {
             return self.shuffle.pop_front();
         }
-        let for_answer = self.brief.pop_front().or_else(|| self.answer.pop_front_if(|_| allowed.answer));
-        for_answer.or_else(|| self.other.pop_front_if(|_| allowed.other))
+        let for_answer = self.brief.pop_front().or_else(|| self.answer.take(allowed.start));
+        for_answer.or_else(|| allowed.other.then(|| self.other.take(allowed.start))?)
     }
 
     /// On a node of several threads this is approximate: the time is taken to be the latest item's.
@@ -107,6 +139,7 @@ impl<E> Tasks<E> {
     }
 
     pub(super) fn into_all(self) -> impl Iterator<Item = E> {
-        [self.brief, self.answer, self.shuffle, self.other].into_iter().flatten()
+        let [answer, other] = [self.answer, self.other].map(|long| long.steps.into_iter().map(|(step, _)| step));
+        self.brief.into_iter().chain(answer).chain(self.shuffle).chain(other)
     }
 }

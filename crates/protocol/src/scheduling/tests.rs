@@ -299,6 +299,17 @@ fn a_job_whose_threads_all_wait_for_a_service_runs_only_brief_tasks() {
 }
 
 #[test]
+fn a_job_whose_threads_all_wait_still_resumes_what_it_has_begun() {
+    let mut queue = busy_with(&[("ann", mapping(Opening))]);
+    queue.set_waiting(JobId(0), true);
+    for priority in [Priority::Answer(JobId(0)), Priority::Of(JobId(0))] {
+        queue.push(priority, "a new task");
+        queue.push_resumption(priority, "a permit");
+        assert_eq!([queue.next_item(), queue.next_item()].map(next_task), [Some("a permit"), None]);
+    }
+}
+
+#[test]
 fn relief_is_only_for_a_cheap_opening_or_an_overdue_answer_that_has_no_thread() {
     let mut queue = busy_with::<()>(&[("ann", mapping(Finishing)), ("bob", opening(900, 1)), ("cy", opening(0, 1))]);
     assert!(matches!(queue.next_for_relief(), Some(WorkItem::Job { job: JobId(2), .. })));

@@ -8,6 +8,7 @@ use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::{HashRange, Page, budget};
 
+use super::early_rows;
 use super::partial_result::CandidateRows;
 use super::reducer::Reducer;
 use super::top_k::ROWS_IN_AN_ESTIMATE;
@@ -54,24 +55,22 @@ impl Finisher {
     pub(crate) fn merge<'a>(
         &self,
         reducer: &Reducer,
-        candidate_sets: impl Iterator<Item = &'a CandidateRows>,
+        candidate_sets: impl Iterator<Item = &'a CandidateRows> + Clone,
         exact: bool,
         apply: Apply<'_>,
     ) -> Result<AnswerRows> {
-        let (mut offered, mut batches) = (0, Vec::new());
-        for candidates in candidate_sets {
-            offered += candidates.offered;
-            batches.extend(candidates.rows()?);
-        }
+        let offered = candidate_sets.clone().map(|candidates| candidates.offered).sum();
         let Some(regrouping) = &reducer.regrouping else {
-            let rows = RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(&self.reduced));
+            let rows = early_rows::gather(&reducer.top_k, candidate_sets)?;
+            let rows = rows.unwrap_or_else(|| RowBatch::empty(&self.reduced));
             return self.finalize(reducer, &rows, offered, exact, apply);
         };
         // Under a second aggregate the reducers sent partial aggregate state, rather than rows.
         let as_page = |rows: RowBatch| {
             Ok(Page::new(RecordBatch::try_new(regrouping.aggregation.schema().clone(), rows.columns)?))
         };
-        let pages = batches.into_iter().map(as_page).collect::<Result<Vec<_>>>()?;
+        let batches = candidate_sets.filter_map(|candidates| candidates.rows().transpose());
+        let pages = batches.map(|rows| as_page(rows?)).collect::<Result<Vec<_>>>()?;
         let steps = pages.iter().map(Page::rows).sum::<usize>().div_ceil(GROUPS_IN_A_STEP) as u32;
         let mut best = reducer.top_k.start(exact);
         for step in 0..steps {

@@ -14,6 +14,7 @@ pub(crate) mod caveats;
 mod census;
 mod count_ranking;
 mod early_answer;
+mod early_rows;
 mod estimator_setup;
 pub(crate) mod finisher;
 mod known_count;

@@ -62,7 +62,8 @@ impl PartialResult {
     }
 
     pub(crate) fn to_bytes(&self) -> Result<Bytes, Failure> {
-        let bytes = postcard::to_stdvec(self);
+        // A reducer keeps these, and the vector has up to as much again to spare.
+        let bytes = postcard::to_stdvec(self).map(Vec::into_boxed_slice);
         bytes.map(Bytes::from).map_err(|error| Failure::Permanent(format!("could not encode an answer: {error}")))
     }
 
@@ -83,6 +84,8 @@ pub(crate) struct CandidateRows {
     encoded: Bytes,
     /// The key of the sorted rows in the result spill, if they were [too large](super::large_result) to send inline.
     pub spilled: Option<String>,
+    /// Whether the rows are sorted, and only [the first](super::early_rows) of the partition's top k.
+    pub is_trimmed: bool,
 }
 
 impl CandidateRows {
@@ -92,7 +95,11 @@ impl CandidateRows {
         let batch = RowBatch::new([rows.columns, rows.carried].concat(), rows.count).batch()?;
         let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
         writer.write(&batch)?;
-        Ok(CandidateRows { offered, visible_columns, encoded: writer.into_inner()?.into(), spilled: None })
+        Ok(CandidateRows { offered, visible_columns, encoded: writer.into_inner()?.into(), ..CandidateRows::default() })
+    }
+
+    pub(crate) fn trimmed(offered: usize, first: RowBatch) -> Result<CandidateRows> {
+        Ok(CandidateRows { is_trimmed: true, ..CandidateRows::new(offered, Some(first))? })
     }
 
     pub(crate) fn spilled(offered: usize, key: String) -> CandidateRows {

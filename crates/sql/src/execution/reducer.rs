@@ -16,6 +16,7 @@ use firstlight_estimator::CutSample;
 use firstlight_model::Plan;
 
 use super::count_ranking::CountRanking;
+use super::early_rows::EarlyRows;
 use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::top_k::{ROWS_IN_AN_ESTIMATE, TopK, TopKBuffer};
 use super::undecided::{Judge, LargestGroups};
@@ -29,7 +30,7 @@ use crate::operators::{Grouping, Pipeline, RowBatch};
 
 /// All the partitions' state of a second aggregate may take one of this many parts of a node's memory.
 const NODE_PARTS_FOR_REGROUPED: u32 = 4;
-/// The same for an early answer. Merging takes three times the state, and running out of memory for that would fail the job.
+/// The same for an early answer. Merging takes three times the state.
 const NODE_PARTS_FOR_EARLY_REGROUPED: u32 = 8;
 /// However many the partitions, each may take the share of one in this many, since a few large groups fall unevenly.
 const UNEVEN_PARTITIONS_MAX: u32 = 32;
@@ -44,6 +45,7 @@ pub(crate) struct Reducer {
     pub pipeline: Pipeline,
     pub regrouping: Option<Grouping>,
     pub top_k: TopK,
+    early_rows: EarlyRows,
     /// Present if estimates decide which groups are shown.
     pub membership: Option<Membership>,
     count_ranking: Option<CountRanking>,
@@ -60,11 +62,13 @@ impl Reducer {
         let has_window = split.on_coordinator.iter().any(|operator| matches!(operator.plan, LogicalPlan::Window(_)));
         let (reducers, has_stages) = (plan.reducers, !plan.stage_graph.is_empty());
         let membership = Membership::of(split);
+        // Without stages a refresh may reuse the last one's rows, and would miss those that were dropped.
+        let top_k = TopK::new(split)?.within_partitions(if has_stages { &split.on_coordinator } else { &[] });
         Ok(Reducer {
             pipeline: Pipeline::new(&split.on_reducers)?,
             regrouping: split.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
-            // Without stages a refresh may reuse the last one's rows, and would miss those that were dropped.
-            top_k: TopK::new(split)?.within_partitions(if has_stages { &split.on_coordinator } else { &[] }),
+            early_rows: EarlyRows::new(&top_k, plan),
+            top_k,
             count_ranking: membership.as_ref().and_then(|membership| CountRanking::of(split, membership)),
             membership,
             reducers,
@@ -91,7 +95,8 @@ impl Reducer {
         }
         let plain = match &self.regrouping {
             Some(regrouping) => state_of(regrouping, &regrouped)?,
-            None => CandidateRows::new(best.offered, best.into_rows()?)?,
+            None if exact => CandidateRows::new(best.offered, best.into_rows()?)?,
+            None => self.early_rows.candidates(&self.top_k, best.offered, best.into_rows()?)?,
         };
         Ok(PartialResult { groups, plain, ..PartialResult::default() })
     }
@@ -149,7 +154,7 @@ impl Reducer {
             partial.leaders.extend(state.hashes());
             let selection = analysis.selection(groups, offered > rows.count);
             (rows.carried, partial.reasons) = analysis.intervals(sample, aggregation, &state, &selection)?;
-            partial.scaled = CandidateRows::new(offered, Some(rows))?;
+            partial.scaled = self.early_rows.candidates(&self.top_k, offered, Some(rows))?;
         }
         Ok(partial)
     }
@@ -188,8 +193,8 @@ impl Reducer {
         budget::node_limit_bytes().map_or(u64::MAX, |bytes| bytes / u64::from(shares))
     }
 
-    /// Withholds an early answer whose large `OFFSET` or window function could run the coordinator out of memory, which
-    /// would fail the job. Only the exact answer can spill those rows.
+    /// Withholds an early answer whose large `OFFSET` or window function could run the coordinator out of memory.
+    /// Only the exact answer can spill those rows.
     fn check_early_rows(&self, best: &TopKBuffer<'_>) -> Result<()> {
         if let Some((row_bytes, node_bytes)) = self.window_row_bytes.zip(budget::node_limit_bytes())
             && best.held_rows() as u64 * u64::from(self.reducers) * row_bytes > node_bytes / NODE_PARTS_FOR_A_WINDOW

@@ -56,7 +56,8 @@ impl AnswerBuilder {
                     && self.reducer.membership.as_ref().is_none_or(|it| it.ranking.is_some())
             }
         };
-        let can_follow = can_follow && self.derived.is_none() && partial.failure.is_none();
+        let can_follow =
+            can_follow && self.derived.is_none() && partial.failure.is_none() && !partial.scaled.is_trimmed;
         Ok(EarlyResult {
             bytes: partial.to_bytes()?,
             coverage: coverage.clone(),

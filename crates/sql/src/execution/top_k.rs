@@ -79,6 +79,11 @@ impl TopK {
         self.limits.is_some()
     }
 
+    /// Whether the answer begins with the first rows of the top k, so that those alone make its beginning.
+    pub(super) fn shows_first_rows(&self) -> bool {
+        self.limits.as_ref().is_some_and(|limits| limits.iter().all(|limit| limit.skip == 0))
+    }
+
     /// The k for an exact or an early answer. An early one needs only the rows that it shows, plus any `OFFSET`.
     pub(crate) fn length(&self, exact: bool) -> usize {
         match &self.limits {

@@ -99,7 +99,9 @@ impl WorkerDriver {
     async fn evaluate(self: Arc<Self>, reduce_task: ReduceTask, commit: Commit, pieces: Vec<Data>) {
         let bytes = pieces.iter().map(|piece| piece.snapshot().bytes()).sum();
         self.step(|worker, _| worker.on_state_size(reduce_task, bytes));
+        let seq = commit.seq;
         let outcome = reducer::evaluate(&self.scope, commit, pieces).await;
+        let outcome = outcome.map(|(state, result)| (state, self.scope.bounded(reduce_task.partition, seq, result)));
         self.step(|worker, _| worker.on_evaluated(reduce_task, outcome));
     }
 
@@ -136,7 +138,8 @@ impl WorkerDriver {
     }
 
     async fn send_partial_result(self: Arc<Self>, to: NodeId, reduce_task: ReduceTask, seq: u64, bytes: Bytes) {
-        let received = self.client.send_partial_result(to, reduce_task, seq, bytes).await.is_ok();
+        let room_bytes = self.scope.job.plan.continuous.is_none().then_some(bytes.len() as u64);
+        let received = self.client.send_partial_result(to, reduce_task, seq, room_bytes, bytes).await.is_ok();
         self.step(|worker, now| worker.on_partial_result_sent(now, reduce_task, received));
     }
 

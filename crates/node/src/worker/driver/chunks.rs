@@ -22,7 +22,7 @@ const BACKPRESSURE_MIN_BYTES: u64 = 1 << 20;
 
 impl ChunkSource for WorkerDriver {
     fn run_chunk(self: Arc<Self>, for_refresh: bool) {
-        let Some(program) = self.scope.job.loaded_program().cloned() else { return };
+        let Some(program) = self.scope.loaded.program().cloned() else { return };
         let choose = |worker: &mut Worker<Data>, _| {
             // A user's chunk may take a hundred times a stage's quantum, so alternating would starve the stage.
             let stage_goes_first = match self.scope.is_user_code() || for_refresh {
@@ -67,7 +67,7 @@ impl WorkerDriver {
         if !is_rerun && self.is_cancelled.load(Relaxed) {
             return false;
         }
-        let Some(program) = self.scope.job.loaded_program() else {
+        let Some(program) = self.scope.loaded.program() else {
             if !self.is_loading_program.swap(true, Relaxed) {
                 self.spawn(self.clone().load_program());
             }

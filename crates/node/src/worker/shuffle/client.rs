@@ -73,10 +73,12 @@ impl ShuffleClient {
         coordinator: NodeId,
         reduce_task: ReduceTask,
         seq: u64,
+        room_bytes: Option<u64>,
         partial_result: Bytes,
     ) -> Result<(), Failure> {
-        let mut call = self.call(coordinator, &PeerRequest::PartialResult { reduce_task, seq });
-        call.send(partial_result).await?;
+        let mut call = self.call(coordinator, &PeerRequest::PartialResult { reduce_task, seq, room_bytes });
+        // A coordinator that has no room acknowledges without reading, which fails the send.
+        _ = call.send(partial_result).await;
         acknowledgement(call).await
     }
 

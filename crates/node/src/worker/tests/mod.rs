@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use self::program::{Hook, PRICES, REVENUE, SHARES, Sales};
 use crate::api::JobsApi;
 use crate::coordinator::Claim;
-use crate::jobs::job::Job;
+use crate::jobs::job::{Job, Loaded};
 use crate::{Node, Settings};
 
 const PARTITIONS: u32 = 8;
@@ -33,7 +33,7 @@ const FOREVER: Duration = Duration::from_secs(120);
 struct TestCluster {
     nodes: Vec<Node>,
     /// Each node's copy of each job, with the test's program in it.
-    jobs: Vec<Arc<Job>>,
+    jobs: Vec<(Arc<Job>, Arc<Loaded>)>,
     _folder: TempDir,
 }
 
@@ -58,8 +58,9 @@ impl TestCluster {
         let (id, plan, hook) = (JobId(self.jobs.len() as u64), Arc::new(plan()), Arc::new(hook));
         for (at, node) in self.nodes.iter().enumerate() {
             let (job, hook) = (node.api.jobs.jobs.share(id, plan.clone()), hook.clone());
-            job.preload(Arc::new(Sales::new(&(Arc::new(move |stage, task: &Task| hook(at, stage, task)) as Hook))));
-            self.jobs.push(job);
+            let loaded = job.loaded();
+            loaded.preload(Arc::new(Sales::new(&(Arc::new(move |stage, task: &Task| hook(at, stage, task)) as Hook))));
+            self.jobs.push((job, loaded));
         }
         let api = self.first();
         let claim = Claim::new(&api.submitter.coordinators, id).unwrap();

@@ -134,7 +134,7 @@ fn broadcasts_in(page: &Page) -> Option<&[u8]> {
 }
 
 pub(super) fn encode(value: &impl serde::Serialize) -> Result<Bytes> {
-    let bytes = postcard::to_stdvec(value);
+    let bytes = postcard::to_stdvec(value).map(Vec::into_boxed_slice);
     bytes.map(Bytes::from).map_err(|error| Error::refusal(format!("could not encode an answer: {error}")))
 }
 

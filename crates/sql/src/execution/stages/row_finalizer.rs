@@ -10,7 +10,7 @@ use arrow::datatypes::{Field, Schema};
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::output::{Output, Part, PartWriter};
-use firstlight_compute::{ArrowRows, Coverage, Pages, ProgramAnswer, ResultSpill};
+use firstlight_compute::{ArrowRows, Coverage, Pages, ProgramAnswer, ResultSpill, budget};
 use firstlight_model::api::Column;
 use firstlight_model::{OutputFormat, Plan};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::estimating::{decode, encode};
 use super::stage::max_bytes_per_partition;
 use crate::error::Result;
+use crate::execution::early_rows::{self, EarlyRows};
 use crate::execution::finisher::AnswerRows;
 use crate::execution::large_result::LargeResult;
 use crate::execution::output::{Destination, destination, encoded, exact};
@@ -39,6 +40,7 @@ struct StagedPartialResult {
 pub(super) struct RowFinalizer {
     row_output: RowOutput,
     top_k: TopK,
+    early_rows: EarlyRows,
     large_result: Option<LargeResult>,
     max_bytes: usize,
     columns: Vec<Column>,
@@ -53,8 +55,10 @@ impl RowFinalizer {
         columns: Vec<Column>,
         result_spill: &ResultSpill,
     ) -> Result<RowFinalizer> {
+        let top_k = TopK::before(&row_output.operators, &row_output.schema)?;
         Ok(RowFinalizer {
-            top_k: TopK::before(&row_output.operators, &row_output.schema)?,
+            early_rows: EarlyRows::new(&top_k, plan),
+            top_k,
             large_result: LargeResult::before(&row_output.operators, &row_output.schema, plan.reducers, result_spill)?,
             row_output,
             max_bytes: max_bytes_per_partition(plan.reducers),
@@ -72,6 +76,8 @@ impl RowFinalizer {
     }
 
     pub(super) fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
+        // Each is copied once as it is read, and once more for its rows.
+        budget::reserve_if_large(2 * partitions.iter().map(Bytes::len).sum::<usize>())?;
         let partials = partitions.iter().map(|bytes| decode(bytes)).collect::<Result<Vec<StagedPartialResult>>>()?;
         // The partitions have written the output themselves, so only the list of files remains to be made.
         if partials.iter().any(|it| it.part.is_some()) {
@@ -121,7 +127,11 @@ impl RowFinalizer {
                 return Err(too_many_rows());
             }
         }
-        Ok(StagedPartialResult { candidates: CandidateRows::new(best.offered, best.into_rows()?)?, part: None })
+        let candidates = match exact {
+            true => CandidateRows::new(best.offered, best.into_rows()?)?,
+            false => self.early_rows.candidates(&self.top_k, best.offered, best.into_rows()?)?,
+        };
+        Ok(StagedPartialResult { candidates, part: None })
     }
 
     /// Writes a partition's rows, which arrive sorted, to an output file of its own.
@@ -141,8 +151,8 @@ impl RowFinalizer {
     }
 
     fn merge(&self, partials: &[StagedPartialResult], exact: bool) -> Result<AnswerRows> {
-        let batches = partials.iter().filter_map(|it| it.candidates.rows().transpose()).collect::<Result<Vec<_>>>()?;
-        let mut rows = RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(&self.row_output.schema));
+        let rows = early_rows::gather(&self.top_k, partials.iter().map(|it| &it.candidates))?;
+        let mut rows = rows.unwrap_or_else(|| RowBatch::empty(&self.row_output.schema));
         if self.row_output.row_order != RowOrder::SinglePartition {
             rows = self.after_sorting(self.top_k.rank(&rows, exact)?)?;
         }
