@@ -216,3 +216,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_sinks.py::error_of` waited for a sink's error, and then read it again. A full run failed when the sink rightly recovered between the two reads. It now returns the error that it saw, and every demand is the same. Awaiting a second reader.
 - `crates/node/src/scheduler/pool.rs::a_task_that_is_preempted_on_top_of_another_inherits_its_priority` denied a job its permits by marking it as waiting, which [was the bug](hangs-nested-helpers-wait-for-a-permit.md). An endless task of that job now goes before them, with the same demand. Awaiting a second reader.
 - `crates/compute/src/budget/tests.rs::the_tables_that_another_continuous_job_joins_to_only_delay_a_window` demanded that a window of no bytes fail for good beside its own job's tables, which [fit the node](windows-fail-for-anothers-memory.md). Its windows now have 250 and 500 MiB, with the same two demands. Awaiting a second reader.
+- `crates/compute/src/budget/tests.rs::the_largest_query_fails_and_not_the_one_that_asked_last` demanded that a query of 500 MiB fail on a node of 512, for [another's memory](windows-fail-for-anothers-memory.md). It now has 600, with the same demands. Awaiting a second reader.

@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow.parquet as pq
-import pytest
 
 from support import data, s3
 from support.api import Api

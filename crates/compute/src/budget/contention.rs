@@ -3,14 +3,14 @@
 //! A large task that finds the node short *gives way*: it stops with an outage, which frees its memory, and is tried again
 //! without limit. A task that loads a program gives way sooner, since what it loads stays until its job ends.
 //!
-//! Invariant: on one node, nobody waits in a circle. A query waits for older queries and for running tasks, but never for
-//! what a younger query keeps, and programs are loaded in order of age. [`WAIT_MAX`] breaks a circle across nodes.
+//! Invariant: nobody waits in a circle. All nodes agree on the order of jobs by age, and load programs in that order. A query
+//! waits for older queries and for running tasks. If it needs what a younger job keeps, that job's program is unloaded.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use firstlight_model::Failure;
+use firstlight_model::{Failure, JobId};
 use parking_lot::Mutex;
 
 use super::{Account, Charges, Spender, heap};
@@ -18,6 +18,12 @@ use crate::error::Result;
 
 /// A query that has been giving way for this long is judged as if it were alone.
 const WAIT_MAX: Duration = Duration::from_secs(3600);
+
+/// A job that has had others unloaded has this long to use the room before they may load again.
+const HEAD_START: Duration = Duration::from_secs(30);
+
+/// A job's place in the order of age: when it was submitted, in microseconds, and its id.
+pub type Seniority = (i64, JobId);
 
 /// What one account knows of its contention with others.
 #[derive(Default)]
@@ -28,6 +34,23 @@ pub(super) struct Contention {
     /// What its rivals held when its loading last gave way. It is `None` once that has succeeded.
     lost_to_bytes: Mutex<Option<u64>>,
     first_gave_way: Mutex<Option<Instant>>,
+    job: OnceLock<(Seniority, Unload)>,
+    unloaded_others_at: Mutex<Option<Instant>>,
+}
+
+/// Has the node drop a job's program and its account. It is `None` once it has been called.
+type Unload = Mutex<Option<Box<dyn FnOnce() + Send>>>;
+
+impl Contention {
+    /// A statement that has no job yet is the youngest of all.
+    fn seniority(&self) -> Seniority {
+        self.job.get().map_or((i64::MAX, JobId(u64::MAX)), |&(seniority, _)| seniority)
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.lost_to_bytes.lock().is_some()
+            || self.unloaded_others_at.lock().is_some_and(|at| at.elapsed() < HEAD_START)
+    }
 }
 
 /// One query beside the others of its node.
@@ -36,6 +59,8 @@ pub(super) struct Standing<'a> {
     limit_bytes: u64,
     /// The memory that the query may wait for.
     rivals_bytes: u64,
+    /// The youngest of the younger jobs that keep enough to be worth unloading.
+    junior: Option<Arc<Charges>>,
     all_bytes: u64,
     /// What other queries have yet to free, although they have failed.
     failed_bytes: u64,
@@ -43,20 +68,36 @@ pub(super) struct Standing<'a> {
 }
 
 impl<'a> Standing<'a> {
-    /// `accounts` must be in order of age.
+    /// `accounts` must be in the order in which they were opened, which breaks ties of age.
     pub(super) fn of(own: &'a Arc<Charges>, accounts: &[Weak<Charges>], limit_bytes: u64) -> Standing<'a> {
-        let mut standing =
-            Standing { own, limit_bytes, rivals_bytes: 0, all_bytes: 0, failed_bytes: 0, is_behind_a_waiter: false };
-        let mut is_older = true;
+        let mut standing = Standing {
+            own,
+            limit_bytes,
+            rivals_bytes: 0,
+            junior: None,
+            all_bytes: 0,
+            failed_bytes: 0,
+            is_behind_a_waiter: false,
+        };
+        let mut was_opened_before = true;
         for other in accounts.iter().filter_map(Weak::upgrade).filter(|it| it.spender != Spender::ContinuousJob) {
             if Arc::ptr_eq(&other, own) {
-                is_older = false;
+                was_opened_before = false;
             } else if other.failure.get().is_some() {
                 standing.failed_bytes += other.held_bytes.load(Relaxed);
                 continue;
             } else {
+                let (its, mine) = (other.contention.seniority(), own.contention.seniority());
+                let is_older = its < mine || its == mine && was_opened_before;
+                if !is_older
+                    && other.contention.job.get().is_some()
+                    && other.contention.kept_bytes.load(Relaxed) >= limit_bytes / 16
+                    && standing.junior.as_ref().is_none_or(|junior| junior.contention.seniority() < its)
+                {
+                    standing.junior = Some(other.clone());
+                }
                 standing.rivals_bytes += if is_older { other.bytes() } else { task_bytes(&other) };
-                standing.is_behind_a_waiter |= is_older && other.contention.lost_to_bytes.lock().is_some();
+                standing.is_behind_a_waiter |= is_older && other.contention.is_waiting();
             }
             standing.all_bytes += other.bytes();
         }
@@ -75,7 +116,11 @@ impl<'a> Standing<'a> {
 
     /// Whether a shortage is as much the others' doing, and this query's tasks could end it by giving way.
     pub(super) fn can_wait(&self) -> bool {
-        self.rivals_bytes >= self.limit_bytes / 8 && self.has_much_to_free()
+        (self.has_rivals() || self.junior.is_some()) && self.has_much_to_free()
+    }
+
+    fn has_rivals(&self) -> bool {
+        self.rivals_bytes >= self.limit_bytes / 8
     }
 
     /// Whether this query would grow into memory that a failed one still holds. A failed task frees nothing until it
@@ -95,6 +140,12 @@ impl<'a> Standing<'a> {
         if contention.is_loading.load(Relaxed) {
             *contention.lost_to_bytes.lock() = Some(self.rivals_bytes);
         }
+        if let Some(junior) = self.junior.as_ref().filter(|_| !self.has_rivals()) {
+            *contention.unloaded_others_at.lock() = Some(Instant::now());
+            if let Some(unload) = junior.contention.job.get().and_then(|(_, unload)| unload.lock().take()) {
+                unload();
+            }
+        }
         waiting()
     }
 
@@ -111,6 +162,13 @@ impl<'a> Standing<'a> {
 }
 
 impl Account {
+    /// Makes this the account of a job that will end. If an older job needs what it keeps, `unload` is called, and must
+    /// not block.
+    pub fn of_job(self, seniority: Seniority, unload: impl FnOnce() + Send + 'static) -> Account {
+        self.charges.contention.job.get_or_init(|| (seniority, Mutex::new(Some(Box::new(unload)))));
+        self
+    }
+
     /// Runs a task that loads a program, unless it has given way before and nothing has changed since.
     pub(super) fn loading<T>(&self, load: impl FnOnce() -> Result<T>) -> Result<T> {
         let contention = &self.charges.contention;
@@ -137,8 +195,8 @@ impl Account {
             return Ok(());
         }
         let standing = self.standing();
-        let is_crowded = standing.can_wait() && standing.all_bytes > standing.limit_bytes / 8 * 5;
-        if is_crowded || standing.is_behind_a_waiter && standing.has_much_to_free() {
+        let is_crowded = standing.has_rivals() && standing.all_bytes > standing.limit_bytes / 8 * 5;
+        if (is_crowded || standing.is_behind_a_waiter) && standing.has_much_to_free() {
             return Err(standing.give_way());
         }
         Ok(())

@@ -38,6 +38,7 @@ use parking_lot::Mutex;
 
 use self::alarm::Alarms;
 pub use self::alarm::{Alarm, Cause, HOLD_MAX, Owner, on_fault};
+pub use self::contention::Seniority;
 use self::contention::{Contention, Standing};
 use self::continuous::Spender;
 pub use self::continuous::for_one_window;
@@ -158,7 +159,8 @@ impl Budget {
         let accounts = accounts.lock();
         let (lacking_bytes, live) = self.shortage(&accounts)?;
         let largest = live.iter().max_by_key(|account| account.bytes())?;
-        let [of_caller, of_largest] = [caller, largest].map(|it| Standing::of(it, &accounts, *limit_bytes));
+        let standing_of = |account| Standing::of(account, &accounts, *limit_bytes);
+        let [of_caller, of_largest] = [caller, largest].map(standing_of);
         // The largest account of some kind, if that kind holds enough for its failure to spare the largest of all.
         let largest_of = |is_of_kind: fn(Spender) -> bool| {
             let kind = live.iter().filter(|account| is_of_kind(account.spender));
@@ -170,6 +172,8 @@ impl Budget {
             None if of_caller.can_wait() && !of_largest.is_hopeless() => return Some(of_caller.give_way()),
             // The largest gives way at its own check.
             None if of_largest.can_wait() => return Arc::ptr_eq(caller, largest).then(|| of_largest.give_way()),
+            // So does any other task that can wait, which spares a job that only keeps much.
+            None if !of_largest.is_hopeless() && live.iter().any(|it| standing_of(it).can_wait()) => return None,
             None => largest_of(|spender| spender != Spender::Query).unwrap_or(largest),
         };
         let (needed, limit) = (ByteSize(victim.bytes()), ByteSize(*limit_bytes));

@@ -18,7 +18,9 @@ fn the_largest_query_fails_and_not_the_one_that_asked_last() {
     let budget = Budget::new(512 << 20);
     let (large, small) = (budget.account(), budget.account());
     let outcome = large.run(never_pauses(), || {
-        reserve(500 * MIB)?;
+        // It outgrows the node between two checks.
+        large.charges.reserved_bytes.fetch_add(600 << 20, Relaxed);
+        budget.0.reserved_bytes.fetch_add(600 << 20, Relaxed);
         assert!(small.run(never_pauses(), || reserve(100 * MIB)).is_ok());
         check()
     });
@@ -161,4 +163,21 @@ fn a_large_task_waits_until_a_failed_query_has_freed_its_memory() {
     assert!(waits(&large, 550) && !waits(&large, 500) && !waits(&small, 550));
     drop(failed);
     assert!(!waits(&large, 550));
+}
+
+#[test]
+fn a_younger_job_is_unloaded_for_an_older_one_whichever_came_to_the_node_first() {
+    let (budget, (tell, unloaded)) = (Budget::new(512 << 20), std::sync::mpsc::channel());
+    let [younger, older] = [2, 1].map(|submitted| {
+        let tell = tell.clone();
+        budget.account().of_job((submitted, firstlight_model::JobId(0)), move || tell.send(submitted).unwrap())
+    });
+    let give_way = |account: &Account| Standing::of(&account.charges, &budget.0.accounts.lock(), 512 << 20).give_way();
+    younger.keep(200 << 20);
+    older.keep(200 << 20);
+    give_way(&younger);
+    assert!(unloaded.try_recv().is_err());
+    give_way(&older);
+    assert_eq!(unloaded.try_recv(), Ok(2));
+    assert_eq!(younger.run_and_keep(never_pauses(), || reserve(50 * MIB)), Err(contention::waiting()));
 }

@@ -28,7 +28,8 @@ use crate::cluster::health::Watch;
 use crate::cluster::records::{Halt, Stored};
 use crate::cluster::wire::{Message, encode};
 use crate::jobs::event::{EncodedEvent, JobUpdate};
-use crate::jobs::job::{Job, Loaded};
+use crate::jobs::job::Job;
+use crate::jobs::loaded::Loaded;
 
 /// Batches reports on large clusters, where both the cost of a poll and the rate of reports grow with the node count.
 /// After a poll that produced no action, the loop pauses for this many times the poll's duration.

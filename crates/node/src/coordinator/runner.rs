@@ -279,15 +279,18 @@ impl CoordinatorRunner {
             tracing::info!(job = %job.id, "this cut has no answer: there is no memory for its partial results");
             return if commit.complete { Err(too_large()) } else { Ok(FinishedCut::NO_ANSWER) };
         }
-        let program = self.with_shared_store(|| self.loader.program(&job)).await?;
+        // A failure to load is the job's, at any cut. But the program is not held between attempts, so it can be unloaded.
+        self.with_shared_store(|| self.loader.program(&job)).await?;
         // Finishing may write the job's output, so retry it: a transient disk error must not fail the whole job.
-        let attempt = || {
-            let (program, partial_results, coverage) = (program.clone(), partial_results.clone(), coverage_of(&commit));
+        let attempt = || async {
+            let (program, partial_results, coverage) =
+                (self.loader.program(&job).await?, partial_results.clone(), coverage_of(&commit));
             let account = self.loader.account(&job);
             let account = if commit.complete { account } else { account.for_early_answer() };
             self.loader
                 .pool_for(&job)
                 .run_task(Priority::QuickOf(job.id), account, move || program.finish(&partial_results, &coverage))
+                .await
         };
         let mut finished = match self.with_shared_store(attempt).await {
             // An error on part of the data, such as a division by zero, may not occur on all of it. Skip this estimate.

@@ -4,8 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::SchemaRef;
-use firstlight_compute::budget::Account;
-use firstlight_compute::{Coverage, Program};
+use firstlight_compute::Coverage;
 use firstlight_model::api::JobSummary;
 use firstlight_model::{JobId, Partition, Plan, abridge};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
@@ -16,6 +15,7 @@ use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::loaded::Loaded;
 use crate::cluster::membership::Members;
 use crate::cluster::records::checkpoints_prefix;
 use crate::cluster::versions::BUILD;
@@ -35,28 +35,6 @@ pub(crate) struct Job {
     /// How many bad records the tables that a continuous query joins to have. It is set before the program is.
     pub(crate) skipped_in_joined: OnceLock<u64>,
     loaded: Mutex<Weak<Loaded>>,
-}
-
-/// A job's memory account and program, which the loader makes when they are first needed.
-///
-/// Only the job's worker and coordinator keep this. So it is freed when they end, however long a client holds the [`Job`].
-#[derive(Default)]
-pub(crate) struct Loaded {
-    pub(super) program: OnceCell<Arc<dyn Program>>,
-    pub(super) account: OnceLock<Account>,
-}
-
-impl Loaded {
-    /// The job's program, if it has been loaded on this node.
-    pub(crate) fn program(&self) -> Option<&Arc<dyn Program>> {
-        self.program.get()
-    }
-
-    /// Gives the job a test's own program, in place of the one that its plan describes.
-    #[cfg(test)]
-    pub(crate) fn preload(&self, program: Arc<dyn Program>) {
-        assert!(self.program.set(program).is_ok());
-    }
 }
 
 impl Job {

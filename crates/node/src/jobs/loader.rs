@@ -55,7 +55,7 @@ impl ProgramLoader {
     /// Like [`Self::program`], but says if the failure is permanent, whatever the kind of job.
     pub(crate) async fn try_program(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
         // Boxed, or every future that may have to load the program would have room for all that this takes.
-        job.loaded().program.get_or_try_init(|| Box::pin(self.load(job))).await.cloned()
+        job.loaded().latest().program.get_or_try_init(|| Box::pin(self.load(job))).await.cloned()
     }
 
     /// Works out the columns of the job's answer from its inputs. A batch query is not loaded for this, because loading
@@ -69,15 +69,22 @@ impl ProgramLoader {
 
     /// The account to which the job's working memory on this node is charged.
     pub(crate) fn account(&self, job: &Job) -> Account {
+        let loaded = job.loaded();
         let open = || {
             let account = Statement::new(&job.plan.user, &job.plan.work.to_string()).account(&self.pool, Some(job.id));
             if job.plan.continuous.is_some() {
                 account.for_continuous_job()
             } else {
-                self.pool.helping(job.id, account)
+                let (id, loaded, runtime) = (job.id, Arc::downgrade(&loaded), self.pool.runtime().clone());
+                let unload = move || {
+                    tracing::info!(job = %id, "unloading a job's program, since an older job needs the memory");
+                    loaded.upgrade().inspect(|loaded| loaded.unload());
+                };
+                let seniority = (job.plan.submitted.timestamp_micros(), id);
+                self.pool.helping(id, account).of_job(seniority, move || drop(runtime.spawn_blocking(unload)))
             }
         };
-        job.loaded().account.get_or_init(open).clone()
+        loaded.latest().account.get_or_init(open).clone()
     }
 
     /// The threads that run the job. Users' programs have their own, so that one that hangs holds up no query.

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `job` | one shared copy of each job's plan and program |
 //! | `loader` | builds a job's program from its plan |
+//! | `loaded` | keeps that program for as long as the job runs here |
 //! | `answer_schema` | the columns of a job's answer, which are known without its program |
 //! | `joined` | a continuous query's own copy of the tables that it joins to |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
@@ -21,6 +22,7 @@ pub(crate) mod event;
 pub(crate) mod hosting;
 pub(crate) mod job;
 pub(crate) mod joined;
+pub(crate) mod loaded;
 pub(crate) mod loader;
 pub(crate) mod output;
 pub(crate) mod partial_results;

@@ -114,6 +114,10 @@ impl Pool {
         std::thread::Builder::new().name("compute".to_owned()).stack_size(STACK_BYTES).spawn(work).map(drop)
     }
 
+    pub(crate) fn runtime(&self) -> &Handle {
+        &self.0.runtime
+    }
+
     pub(crate) fn threads(&self) -> usize {
         self.0.threads
     }

@@ -12,7 +12,8 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::refresh::LastResults;
-use crate::jobs::job::{Job, Loaded};
+use crate::jobs::job::Job;
+use crate::jobs::loaded::Loaded;
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::partial_results::{PartialResultSizes, WITHHELD};
 use crate::scheduler::{Pool, Priority};

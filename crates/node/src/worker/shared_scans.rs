@@ -220,8 +220,7 @@ impl Rider {
                 .scope
                 .loaded
                 .program()
-                .and_then(|it| it.scanned_table())
-                .is_some_and(|own| table.has_same_block(own, block))
+                .is_some_and(|it| it.scanned_table().is_some_and(|own| table.has_same_block(own, block)))
     }
 
     /// The job's chunk of a block, unless that has been begun meanwhile.

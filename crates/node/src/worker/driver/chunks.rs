@@ -22,7 +22,11 @@ const BACKPRESSURE_MIN_BYTES: u64 = 1 << 20;
 
 impl ChunkSource for WorkerDriver {
     fn run_chunk(self: Arc<Self>, for_refresh: bool) {
-        let Some(program) = self.scope.loaded.program().cloned() else { return };
+        let Some(program) = self.scope.loaded.program() else {
+            // The program has been unloaded, so the job's demand is out of date. A stage has its own handle on it.
+            self.poll();
+            return self.stage_runner.lend_thread();
+        };
         let choose = |worker: &mut Worker<Data>, _| {
             // A user's chunk may take a hundred times a stage's quantum, so alternating would starve the stage.
             let stage_goes_first = match self.scope.is_user_code() || for_refresh {
@@ -81,7 +85,7 @@ impl WorkerDriver {
         if !is_rerun && self.pause_point.as_ref().is_some_and(|point| point.holds(worker)) {
             return false;
         }
-        self.prefetch(worker, &**program, priority)
+        self.prefetch(worker, &*program, priority)
     }
 
     /// Starts fetching the blocks that the worker will soon want, and says whether the first of them is here.

@@ -22,7 +22,8 @@ use tokio::time::{sleep, timeout};
 use self::program::{Hook, PRICES, REVENUE, SHARES, Sales};
 use crate::api::JobsApi;
 use crate::coordinator::Claim;
-use crate::jobs::job::{Job, Loaded};
+use crate::jobs::job::Job;
+use crate::jobs::loaded::Loaded;
 use crate::{Node, Settings};
 
 const PARTITIONS: u32 = 8;
