@@ -31,3 +31,10 @@ simpler, but could leave a gap in the rows. Receipts and an `OFFSET` need the wh
 
 Guards for each large shape, as there were for windows and offsets, miss the next shape. An account for each early task needs no list. Those
 accounts are judged by their sum: sixteen small ones could otherwise leave an innocent job as the largest.
+
+## Jobs of different ages
+
+Nodes that [disagreed on age](bugs/memory-jobs-wait-in-a-circle.md) could wait in a circle. Ordering by the submit alone would turn that hang
+into [a failure](bugs/memory-older-query-fails-for-a-younger.md), since the older job would find the younger's tables in its way. Letting it wait
+for them brings the circle back. So the younger is unloaded, but only in a real shortage, and when nothing else is worth waiting for. Its running
+tasks keep their handle and finish. Its next task loads the program as on a new node, and waits its turn.

@@ -280,7 +280,6 @@ LONG = NOTES.replace("GROUP BY", f"WHERE s.id % 16 = 0 AND {SLOW} GROUP BY")
 @pytest.mark.parametrize(
     "successor", [pytest.param("node1", id="to the new node"), pytest.param("node0", id="control")]
 )
-@known_bug("memory-jobs-wait-in-a-circle", raises=pytest.fail.Exception, match="neither has ended")
 def test_two_jobs_do_not_wait_for_each_others_memory(tmp_path, tables, successor):
     """A node has room for one of the two. The older is first on node0, and the younger on node1, which joins later. The
     older then loses its coordinator. Its id decides which node succeeds that, so keys are tried until one fits."""
@@ -325,7 +324,6 @@ OLDER = """SELECT depot, count(*) FILTER (WHERE note > lower(depot)) AS n FROM s
 
 
 @pytest.mark.parametrize("is_beside", [pytest.param(True, id="beside"), pytest.param(False, id="control, alone")])
-@known_bug("memory-older-query-fails-for-a-younger", match="ran out of memory")
 @repeated(2)
 def test_a_query_that_fits_alone_does_not_fail_beside_a_younger_one(tmp_path, tables, is_beside):
     expected = tables.expected(NOTES)

@@ -12,7 +12,7 @@ import pytest
 
 from support import data
 from support.api import RefusedError
-from support.bugs import known_bug, repeated
+from support.bugs import repeated
 from support.cluster import Cluster
 from support.processes import is_running, kill, memory_bytes, peak_memory_bytes
 from support.small_jobs import cluster_in, commands, ending, last_event, submit, write_lines
@@ -109,7 +109,6 @@ def test_an_early_answer_does_not_fail_a_job_whose_exact_answer_fits(tmp_path, n
 
 
 @pytest.mark.parametrize("at_once", [pytest.param(8, id="eight_at_once"), pytest.param(1, id="control_in_turn")])
-@known_bug("memory-partial-results-are-no-rivals", match="ran out of memory")
 @repeated(4)
 def test_queries_that_fit_alone_wait_for_each_others_memory(tmp_path, scans, at_once):
     sql = "SELECT label, count(*) AS n, min(id) AS first, max(depot * 0.5e0) AS most FROM scans GROUP BY label"
