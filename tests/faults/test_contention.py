@@ -138,7 +138,6 @@ NEIGHBOURS = {
 
 
 @pytest.mark.parametrize("neighbour", NEIGHBOURS.values(), ids=NEIGHBOURS)
-@known_bug("windows-fail-for-anothers-memory")
 def test_another_jobs_memory_only_delays_a_window(tmp_path, tables, neighbour):
     """The window needs about 220 MiB for a moment. The other job holds 60."""
     size = 55 * MIB
@@ -170,7 +169,6 @@ def test_another_jobs_memory_only_delays_a_window(tmp_path, tables, neighbour):
         pytest.param("plain", 40, id="control, small footers"),
     ],
 )
-@known_bug("hangs-cold-rush-fills-the-blocking-pool")
 def test_a_rush_on_a_cold_table_in_s3_ends(tmp_path, bucket, tables, table, count):
     """There is no fault. Each request to the store takes 50 ms, as is usual for S3."""
     with cluster_with(bucket, tmp_path, nodes=1, threads=4, memory="4GiB") as (cluster, proxy):
@@ -196,7 +194,6 @@ def test_a_rush_on_a_cold_table_in_s3_ends(tmp_path, bucket, tables, table, coun
 
 
 @pytest.mark.parametrize("count", [pytest.param(60, id="sixty queries"), pytest.param(4, id="control, four queries")])
-@known_bug("hangs-cold-rush-fills-the-blocking-pool")
 def test_a_rush_on_a_sampled_table_ends_on_a_node_that_has_lost_its_folder(tmp_path, bucket, count):
     """The usual layout: the table has its sample, and `--store` is in S3 too."""
     reference = data.write_reference(Firstlight(), tmp_path / "tables", 400_000, block_rows=2048)
@@ -247,7 +244,6 @@ NESTED = f"""SELECT region, max(v) AS v, count(*) AS n
         pytest.param(1, 2, ONE_JOIN, id="control, one join"),
     ],
 )
-@known_bug("hangs-nested-helpers-wait-for-a-permit")
 def test_a_join_with_two_small_tables_ends(tmp_path, tables, nodes, threads, sql):
     """It takes a second or two, or never ends. About one run in three hangs, so there are twenty."""
     expected = tables.expected(sql)
@@ -264,7 +260,6 @@ def test_a_join_with_two_small_tables_ends(tmp_path, tables, nodes, threads, sql
 
 
 @pytest.mark.parametrize("autocommit", [pytest.param(False, id="psycopg's default"), pytest.param(True, id="control")])
-@known_bug("memory-ended-job-keeps-its-program")
 def test_a_finished_query_of_an_idle_session_keeps_no_other_waiting(tmp_path, tables, autocommit):
     expected = tables.expected(NOTES)
     with cluster_in(tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:
@@ -285,7 +280,6 @@ LONG = NOTES.replace("GROUP BY", f"WHERE s.id % 16 = 0 AND {SLOW} GROUP BY")
 @pytest.mark.parametrize(
     "successor", [pytest.param("node1", id="to the new node"), pytest.param("node0", id="control")]
 )
-@known_bug("memory-jobs-wait-in-a-circle", raises=pytest.fail.Exception, match="neither has ended")
 def test_two_jobs_do_not_wait_for_each_others_memory(tmp_path, tables, successor):
     """A node has room for one of the two. The older is first on node0, and the younger on node1, which joins later. The
     older then loses its coordinator. Its id decides which node succeeds that, so keys are tried until one fits."""
@@ -330,7 +324,6 @@ OLDER = """SELECT depot, count(*) FILTER (WHERE note > lower(depot)) AS n FROM s
 
 
 @pytest.mark.parametrize("is_beside", [pytest.param(True, id="beside"), pytest.param(False, id="control, alone")])
-@known_bug("memory-older-query-fails-for-a-younger", match="ran out of memory")
 @repeated(2)
 def test_a_query_that_fits_alone_does_not_fail_beside_a_younger_one(tmp_path, tables, is_beside):
     expected = tables.expected(NOTES)

@@ -12,7 +12,7 @@ import pytest
 
 from support import data
 from support.api import RefusedError
-from support.bugs import known_bug, repeated
+from support.bugs import repeated
 from support.cluster import Cluster
 from support.processes import is_running, kill, memory_bytes, peak_memory_bytes
 from support.small_jobs import cluster_in, commands, ending, last_event, submit, write_lines
@@ -64,7 +64,6 @@ def large_answer(tmp_path: Path, **options) -> dict:
 
 
 @pytest.mark.parametrize("case", ["sent", "control_with_an_output"])
-@known_bug("memory-partial-results-kill-coordinators")
 def test_a_large_answer_leaves_its_coordinator_under_twice_its_memory(tmp_path, case):
     body = large_answer(tmp_path, **({} if case == "sent" else {"output": str(tmp_path / "out" / "rows")}))
     with cluster_in(tmp_path, nodes=3, threads=1, memory="256MiB") as cluster:
@@ -75,7 +74,6 @@ def test_a_large_answer_leaves_its_coordinator_under_twice_its_memory(tmp_path, 
 
 
 @pytest.mark.parametrize("case", ["program", "query", "control_blocking_query"])
-@known_bug("memory-partial-results-kill-coordinators")
 def test_a_job_with_a_large_answer_does_not_kill_node_after_node(tmp_path, notes, case):
     """Nodes of 256 MiB are killed at 640 MiB, and restarted. The job may fail, but must not be passed on."""
     query = {"sql": "SELECT id, repeat(note, 3) AS note FROM notes", "reducers": 200, "every": "4s"}
@@ -101,7 +99,6 @@ def test_a_job_with_a_large_answer_does_not_kill_node_after_node(tmp_path, notes
         pytest.param(3, 1, False, id="control_three_threads"),
     ],
 )
-@known_bug("memory-early-answer-fails-its-job")
 def test_an_early_answer_does_not_fail_a_job_whose_exact_answer_fits(tmp_path, notes, nodes, threads, blocking):
     with cluster_in(tmp_path, nodes=nodes, threads=threads, memory="256MiB") as cluster:
         cluster.add_table("notes", notes)
@@ -112,7 +109,6 @@ def test_an_early_answer_does_not_fail_a_job_whose_exact_answer_fits(tmp_path, n
 
 
 @pytest.mark.parametrize("at_once", [pytest.param(8, id="eight_at_once"), pytest.param(1, id="control_in_turn")])
-@known_bug("memory-partial-results-are-no-rivals", match="ran out of memory")
 @repeated(4)
 def test_queries_that_fit_alone_wait_for_each_others_memory(tmp_path, scans, at_once):
     sql = "SELECT label, count(*) AS n, min(id) AS first, max(depot * 0.5e0) AS most FROM scans GROUP BY label"

@@ -4,11 +4,13 @@
 //! | --- | --- |
 //! | `job` | one shared copy of each job's plan and program |
 //! | `loader` | builds a job's program from its plan |
+//! | `loaded` | keeps that program for as long as the job runs here |
 //! | `answer_schema` | the columns of a job's answer, which are known without its program |
 //! | `joined` | a continuous query's own copy of the tables that it joins to |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `sample_plan`, `sample_build` | the plan and the program of the job that builds a table's sample |
 //! | `sample_shuffle` | how a sample's rows travel from that job's mappers to its reducers |
+//! | `partial_results` | bounds the memory that a job's partial results take |
 //! | `event` | what a job tells its clients, as nodes send and store it |
 //! | `receipt` | the plan of a job's receipts, and its stored copy |
 //! | `result` | a job's final result in the shared store |
@@ -20,9 +22,11 @@ pub(crate) mod event;
 pub(crate) mod hosting;
 pub(crate) mod job;
 pub(crate) mod joined;
+pub(crate) mod loaded;
 pub(crate) mod loader;
 mod outdated;
 pub(crate) mod output;
+pub(crate) mod partial_results;
 pub(crate) mod receipt;
 pub(crate) mod result;
 mod sample_build;
