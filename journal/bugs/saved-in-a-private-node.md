@@ -1,6 +1,6 @@
 # `firstlight sql` can say "Created table" and save it nowhere
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the clients
@@ -8,6 +8,8 @@
 
 **How it showed.** With `--table`, or with no cluster named, the command exited with 0.
 
-**Cause.** The table was in a private node, which then ended. (By reading.)
+**Cause.** The table was in a private node, which then ended.
 
-**Tried.** Nothing yet.
+**Fix.** `firstlight sql` refuses `CREATE`, `DROP` and `ALTER` in a private node. A private shell, where they are useful, says how long they last.
+
+**Cost.** None.

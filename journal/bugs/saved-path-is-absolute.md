@@ -1,6 +1,6 @@
 # Jobs that make or read a saved table fail when the store is moved, copied, restored or briefly unmounted
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the operator's tools, and one of the clients
@@ -8,6 +8,8 @@
 
 **How it showed.** They ended with an error and no `resubmit`. A copied cluster wrote into the original's store.
 
-**Cause.** The plan has the folder's absolute path, as of a user's output, which knows nothing of the shared store. (By reading.)
+**Cause.** The plan has the folder's absolute path, as of a user's output, which knows nothing of the shared store.
 
-**Tried.** Nothing yet.
+**Fix.** An index and a plan get the folder's present path when they are decoded. Reads and writes of saved tables look for the store's mark, and wait as in any outage if it is missing.
+
+**Cost.** A look at that mark for each step of writing.

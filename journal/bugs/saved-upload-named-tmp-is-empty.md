@@ -1,6 +1,6 @@
 # An upload named `*.tmp` replaces its table with an empty one
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the clients
@@ -8,6 +8,8 @@
 
 **How it showed.** The upload succeeded with no warning.
 
-**Cause.** It kept its ending, and the listing left it out as unfinished. (By reading.)
+**Cause.** It kept its ending, and the listing left it out as unfinished.
 
-**Tried.** Nothing yet.
+**Fix.** An upload is refused unless its table has all of the file's bytes.
+
+**Cost.** None.

@@ -240,8 +240,14 @@ class Cluster(SinkRequests):
             if file.stat().st_size > UPLOAD_BYTES_MAX:
                 raise FirstlightError("an upload may have 32 MiB: have an administrator add the file with `add_table`")
             upload = {"file_name": file.name, "content": base64.b64encode(file.read_bytes()).decode(), "schema": schema}
-        request = Request("PUT", route("tables", name, "file"), json.dumps(upload).encode())
+        target = f"{route('tables', name, 'file')}?replaces={self._id_of(name) or 'none'}"
+        request = Request("PUT", target, json.dumps(upload).encode(), key=uuid.uuid4().hex)
         return _summary(self._nodes.fetch(request, UNHEDGED))
+
+    def _id_of(self, name: str) -> str | None:
+        """The id of the view or table that has this name. A request that gives it cannot touch a later one."""
+        found: str | None = self._nodes.fetch(Request("GET", route("names", name)), BRIEF)["id"]
+        return found
 
     def wait_for_table(self, name: str) -> TableSummary:
         """Returns once the table and its sample have its files as they are now. Raises if they cannot."""
@@ -260,7 +266,10 @@ class Cluster(SinkRequests):
 
     def drop_table(self, name: str) -> None:
         """Drops a view or a table. An added table's own files are not touched."""
-        self._nodes.send(Request("DELETE", route("tables", name)), UNHEDGED)
+        target = route("tables", name)
+        # The second look raises if the name is free. A stream's table has no id, and its drop is refused.
+        found = self._id_of(name) or self._nodes.fetch(Request("GET", target), BRIEF)["id"]
+        self._nodes.send(Request("DELETE", f"{target}?id={found}" if found else target), UNHEDGED)
 
     def tables(self) -> dict[str, TableSummary]:
         """The catalog, by name."""

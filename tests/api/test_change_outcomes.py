@@ -18,7 +18,6 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.files import SMALL
@@ -74,7 +73,6 @@ class Relay:
     "statement", ["DROP TABLE t2", "CREATE OR REPLACE TABLE t2 AS SELECT 2 AS x"], ids=["drop", "replace"]
 )
 @cases("timeout", "cancel")
-@known_bug("saved-cancelled-change-takes-effect")
 def test_a_statement_that_is_reported_as_cancelled_changes_nothing(cluster, statement, case):
     changed = []
     with session(cluster) as connection, session(cluster, 1) as other:
@@ -93,7 +91,6 @@ def test_a_statement_that_is_reported_as_cancelled_changes_nothing(cluster, stat
 
 
 @cases("etcd_pauses")
-@known_bug("saved-cancelled-change-takes-effect")
 def test_a_statement_that_is_retried_after_57p03_takes_effect_once(tmp_path, case):
     with running_etcd(tmp_path / "etcd") as etcd:
         (member,), is_armed = etcd.members, threading.Event()
@@ -132,7 +129,6 @@ def test_a_statement_that_is_retried_after_57p03_takes_effect_once(tmp_path, cas
     ["CREATE TABLE IF NOT EXISTS", "CREATE OR REPLACE TABLE", "CREATE TABLE"],
     ids=["if_not_exists", "or_replace", "control"],
 )
-@known_bug("saved-commit-hits-anothers-table")
 def test_a_commit_fails_if_another_session_has_taken_its_name(cluster, how):
     with session(cluster) as first, session(cluster, 1) as second:
         first.execute("DROP TABLE IF EXISTS scratch")
@@ -146,7 +142,6 @@ def test_a_commit_fails_if_another_session_has_taken_its_name(cluster, how):
 
 
 @cases("name_is_taken_again")
-@known_bug("saved-commit-hits-anothers-table")
 def test_a_commit_drops_only_the_table_that_its_drop_found(cluster, case):
     with session(cluster) as first, session(cluster, 1) as second:
         first.execute("CREATE OR REPLACE TABLE report AS SELECT 'old' AS age")
@@ -162,7 +157,6 @@ def test_a_commit_drops_only_the_table_that_its_drop_found(cluster, case):
 
 
 @cases("at_once")
-@known_bug("saved-commit-hits-anothers-table")
 def test_only_a_table_that_was_kept_is_reported_as_created(cluster, tmp_path, case):
     duckdb.sql(f"COPY (FROM range(3000000) t(id)) TO '{tmp_path}/ids.parquet'")
     cluster.add_table("ids", tmp_path / "ids.parquet")
@@ -178,7 +172,6 @@ def test_only_a_table_that_was_kept_is_reported_as_created(cluster, tmp_path, ca
 
 @pytest.mark.parametrize("change", ["drop", "upload"])
 @cases("reply_is_lost")
-@known_bug("saved-repeated-request-hits-a-newer-table")
 def test_a_drop_or_an_upload_that_python_repeats_takes_effect_once(cluster, db, change, case):
     db.upload_table("goals", pd.DataFrame({"version": [0]}))
 
@@ -196,7 +189,6 @@ def test_a_drop_or_an_upload_that_python_repeats_takes_effect_once(cluster, db, 
 
 @pytest.mark.parametrize("client", ["python", "command"])
 @cases("reply_is_lost")
-@known_bug("saved-repeated-request-hits-a-newer-table")
 def test_a_drop_whose_reply_is_lost_is_not_reported_as_failed(cluster, db, client, case):
     db.upload_table("goals", pd.DataFrame({"version": [0]}))
     hooks = [lambda: case == "control"]
@@ -209,7 +201,6 @@ def test_a_drop_whose_reply_is_lost_is_not_reported_as_failed(cluster, db, clien
 
 
 @cases("same_name")
-@known_bug("saved-temporary-name-means-another")
 def test_public_names_the_lasting_table_beside_a_temporary_one(cluster, case):
     staged = "staged" if case == "control" else "orders"
     with session(cluster) as connection:
@@ -223,7 +214,6 @@ def test_public_names_the_lasting_table_beside_a_temporary_one(cluster, case):
 
 
 @pytest.mark.parametrize("discard", ["DISCARD TEMP", "DISCARD ALL"], ids=["discard_temp", "control"])
-@known_bug("saved-temporary-name-means-another")
 def test_discard_temp_drops_temporary_tables(cluster, discard):
     with session(cluster) as connection:
         connection.execute("CREATE OR REPLACE TABLE rates AS SELECT 'lasting' AS kind")
@@ -233,7 +223,6 @@ def test_discard_temp_drops_temporary_tables(cluster, discard):
 
 
 @cases("unknown_keys")
-@known_bug("saved-temporary-name-means-another")
 def test_a_temporary_table_hides_a_stream_in_every_query(cluster, db, case):
     db.create_stream("scans", "id BIGINT, at TIMESTAMP", time="at", lateness="1h", partitions=1)
     db.send("scans", [{"id": it, "at": dt.datetime.now(dt.UTC)} for it in range(10)])
@@ -245,7 +234,6 @@ def test_a_temporary_table_hides_a_stream_in_every_query(cluster, db, case):
 
 
 @cases("table_option", "no_cluster")
-@known_bug("saved-in-a-private-node")
 def test_a_table_that_the_command_says_it_created_exists(cluster, db, tmp_path, case):
     (tmp_path / "local.csv").write_text("depot,n\na,1\nb,2\n")
     db.sql("DROP TABLE IF EXISTS made")
@@ -258,7 +246,6 @@ def test_a_table_that_the_command_says_it_created_exists(cluster, db, tmp_path, 
 
 
 @pytest.mark.parametrize("name", ["goals.csv.tmp", "goals.csv"], ids=["tmp", "control"])
-@known_bug("saved-upload-named-tmp-is-empty")
 def test_an_upload_has_its_files_rows_or_is_refused(cluster, db, tmp_path, name):
     db.upload_table("targets", pd.DataFrame({"a": [1], "b": [2]}))
     (tmp_path / name).write_text("a,b\n3,4\n")
@@ -276,7 +263,6 @@ def test_an_upload_has_its_files_rows_or_is_refused(cluster, db, tmp_path, name)
     ],
     ids=["reset_all", "qualified_verb", "control"],
 )
-@known_bug("clients-read-only-drops-a-table")
 def test_a_read_only_transaction_changes_nothing(cluster, statements):
     with session(cluster) as connection, session(cluster) as other:
         other.execute("CREATE OR REPLACE TABLE guarded AS SELECT 1 AS x")
@@ -287,7 +273,6 @@ def test_a_read_only_transaction_changes_nothing(cluster, statements):
 
 
 @cases("refused_at_its_end")
-@known_bug("saved-job-finishes-before-its-change")
 def test_a_job_has_one_ending(cluster, tmp_path, case):
     duckdb.sql(f"COPY (FROM range(3000000) t(id)) TO '{tmp_path}/ids.parquet'")
     cluster.add_table("ids", tmp_path / "ids.parquet")

@@ -33,7 +33,6 @@ def db(cluster):
 
 
 @pytest.mark.parametrize("relation", ["view", "folder", "control"])
-@known_bug("clients-catalog-has-old-types")
 def test_a_client_that_reads_the_catalog_gets_the_latest_values(cluster, db, tmp_path, relation):
     """A column of whole numbers gains fractions: by a new upload below a view, or by a new Parquet file."""
     if relation == "folder":

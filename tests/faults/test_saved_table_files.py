@@ -44,7 +44,6 @@ def add_numbers(cluster: Cluster, folder: Path, rows: int) -> None:
 
 
 @pytest.mark.parametrize("case", ["control", "created", "uploaded parquet", "uploaded csv"])
-@known_bug("saved-tables-have-no-checksums")
 def test_a_damaged_saved_table_gives_an_error_and_never_other_rows(cluster, tmp_path, case):
     """The control damages a stream's file in the same way."""
     rng = random.Random(1)
@@ -84,7 +83,6 @@ def test_a_damaged_saved_table_gives_an_error_and_never_other_rows(cluster, tmp_
 
 
 @pytest.mark.parametrize("case", ["control", "moved"])
-@known_bug("saved-moved-table-lacks-a-file")
 def test_a_saved_table_that_lacks_a_file_is_never_answered_without_it(cluster, tmp_path, case):
     add_numbers(cluster, tmp_path, 400_000)
     cluster.sql("CREATE TABLE kept AS SELECT id FROM numbers", reducers=4, small_rows=1000)
@@ -114,7 +112,6 @@ def stop_and_start(cluster: Cluster, folder: Path, case: str) -> None:
 
 
 @pytest.mark.parametrize("case", ["control", "moved", "copied"])
-@known_bug("saved-path-is-absolute")
 def test_a_running_create_table_outlives_a_move(cluster, tmp_path, case):
     add_numbers(cluster, tmp_path, 1_000_000)
     job = cluster.api.submit(f"CREATE TABLE kept AS SELECT id, {SLOW} AS digits FROM numbers", small_rows=1000)
@@ -127,7 +124,6 @@ def test_a_running_create_table_outlives_a_move(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "moved", "restored"])
-@known_bug("saved-path-is-absolute")
 def test_a_running_query_of_a_saved_table_outlives_a_move(cluster, tmp_path, case):
     add_numbers(cluster, tmp_path, 1_000_000)
     cluster.sql("CREATE TABLE kept AS SELECT id FROM numbers")
@@ -140,7 +136,6 @@ def test_a_running_query_of_a_saved_table_outlives_a_move(cluster, tmp_path, cas
 
 
 @pytest.mark.parametrize("case", ["control", "table"])
-@known_bug("saved-path-is-absolute")
 def test_a_create_table_waits_for_an_unmounted_store(cluster, tmp_path, case):
     """The control creates a view."""
     store, kind = cluster.folder / "shared" / "store", "VIEW" if case == "control" else "TABLE"

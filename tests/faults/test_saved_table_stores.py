@@ -77,7 +77,6 @@ def test_what_is_saved_while_the_store_is_not_the_real_one_is_refused_or_kept(tm
 
 
 @cases("index_is_lost")
-@known_bug("saved-lost-index-is-fatal")
 def test_a_saved_table_outlives_its_index(tmp_path, case):
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
         cluster.run("sql", "CREATE TABLE t AS SELECT 1 AS x")
@@ -91,7 +90,6 @@ def test_a_saved_table_outlives_its_index(tmp_path, case):
 
 
 @cases("added_in_place")
-@known_bug("saved-lost-index-is-fatal")
 def test_an_added_tables_files_are_never_deleted(tmp_path, case):
     """This is what the errors advise: add the table again, and drop it first. The retention only shortens
     the hour's wait."""
@@ -107,7 +105,6 @@ def test_an_added_tables_files_are_never_deleted(tmp_path, case):
 
 @pytest.mark.parametrize("kind", ["table", "upload"])
 @cases("one_bit")
-@known_bug("saved-tables-have-no-checksums")
 def test_damage_to_a_saved_table_in_the_shared_store_gives_no_other_answer(db, tmp_path, kind, case):
     numbers = pd.DataFrame({"v": [random.Random(seed).randrange(10**11, 10**12) for seed in range(5000)]})
     numbers.to_csv(tmp_path / "numbers.csv", index=False)
@@ -130,7 +127,6 @@ def test_damage_to_a_saved_table_in_the_shared_store_gives_no_other_answer(db, t
 
 @pytest.mark.parametrize("sql", ["FROM t", "CREATE OR REPLACE TABLE t AS SELECT 1 AS x"], ids=["read", "save"])
 @cases("unmounted")
-@known_bug("saved-path-is-absolute")
 def test_a_store_that_is_away_for_two_seconds_fails_no_job(tmp_path, sql, case):
     with running_cluster(Firstlight(), tmp_path, "etcd", nodes=2, **SMALL) as cluster, ThreadPoolExecutor() as pool:
         cluster.run("sql", "CREATE TABLE t AS SELECT 1 AS x")

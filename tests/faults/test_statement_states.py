@@ -9,7 +9,6 @@ import pytest
 
 from support.api import RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.faulty_s3 import faulty_s3
 from support.machines import SMALL
@@ -24,7 +23,6 @@ def cluster(tmp_path) -> Iterator[Cluster]:
 
 
 @pytest.mark.parametrize("case", ["late_request", "control"])
-@known_bug("saved-repeated-request-hits-a-newer-table")
 def test_a_drop_that_a_proxy_delivers_late_spares_a_later_table(cluster, tmp_path, case):
     """The proxy answers the first drop with 504, and passes it on when the table has been uploaded again."""
     (path := tmp_path / "goals.csv").write_text("n\n1\n")
@@ -51,7 +49,6 @@ def first_ending(api, job: str, case: str) -> str:
 
 
 @pytest.mark.parametrize("case", ["polled", "control"])
-@known_bug("saved-job-finishes-before-its-change")
 def test_a_statement_that_is_finished_has_made_its_change(cluster, case):
     api, found = cluster.api, []
     for number in range(10):
@@ -63,7 +60,6 @@ def test_a_statement_that_is_finished_has_made_its_change(cluster, case):
 
 
 @pytest.mark.parametrize("second", ["t", "u"], ids=["one_name", "control"])
-@known_bug("saved-job-finishes-before-its-change")
 def test_a_statement_that_is_refused_is_never_said_to_be_finished(cluster, second):
     """Two users make a table at once."""
     api, found = cluster.api, []

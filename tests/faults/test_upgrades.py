@@ -1,6 +1,6 @@
 """All that a release stored opens whole under this build, also if the upgrade is killed.
 
-`stopped_cluster.py` made the archive of format 4, and `stopped_format_5.py` that of format 5. `test_handover.py` has
+`stopped_cluster.py` made the archive of format 4, and `stopped_format_5.py` those of format 5. `test_handover.py` has
 the cluster of the release before those.
 """
 
@@ -127,14 +127,17 @@ def test_a_stopped_cluster_of_format_4_opens_whole(tmp_path, is_killed):
         assert_nothing_is_unreadable(tmp_path / "a.log")
 
 
-def test_a_stopped_cluster_of_format_5_opens_whole(tmp_path):
-    with stopped_format_5.sinks_webhook() as webhook, unpacked("a54b7bf1", tmp_path) as (nodes, s3, told):
+@pytest.mark.parametrize("release", ["a54b7bf1", "6bb287f8"])
+def test_a_stopped_cluster_of_format_5_opens_whole(tmp_path, release):
+    with stopped_format_5.sinks_webhook() as webhook, unpacked(release, tmp_path) as (nodes, s3, told):
         api = nodes.start("a")
         check_tables(api, told, sampled_again=None)
         check_tokens(api, told)
         check_ended_jobs(api, told)
         check_stream(api, told, time_as_text="%Y-%m-%d %H:%M:%S")
-        assert_has_all_of(stopped_format_5.carry_on(api, s3, webhook), told["carried on"])
+        assert_has_all_of(seen := stopped_format_5.carry_on(api, s3, webhook), told["carried on"])
+        # The later release gives no sample of ids to a table of that size.
+        assert release == "6bb287f8" or all(seen["planned"].values()), seen["planned"]
         assert_nothing_is_unreadable(tmp_path / "a.log")
 
 

@@ -137,6 +137,13 @@ impl QueryArguments {
     /// Runs the query, and shows its answers.
     pub async fn run(&self, format: PrintFormat) -> Result<ExitCode> {
         let sql = self.text()?;
+        if self.is_local() && changes_catalog(&sql) {
+            bail!(
+                "with --table, or with no cluster named, the statement would run in a private node that ends with this \
+                 command, and nothing would be saved. Name a cluster and give it the file with `firstlight table upload`, \
+                 or write a query's rows with --output"
+            );
+        }
         let run = async |client: &Client, signals: &Signals| {
             let mut view = format.view(STOP_HINT);
             if self.is_local() {
@@ -238,6 +245,13 @@ impl LocalTables {
         });
         try_join_all(additions).await.map(drop)
     }
+}
+
+/// Whether `sql` is a `CREATE`, a `DROP` or an `ALTER`.
+pub fn changes_catalog(sql: &str) -> bool {
+    use firstlight_sql::CatalogStatement::{self, Create, Drop, Rename};
+    CatalogStatement::may_be(sql)
+        && matches!(CatalogStatement::parse(sql), Ok(Create { .. } | Drop { .. } | Rename { .. }))
 }
 
 /// Follows an existing job. Ctrl-C leaves it running.

@@ -34,7 +34,7 @@ use firstlight_model::access::{Grant, NewToken, TokenSummary};
 use firstlight_model::api::{Explanation, JobSummary, NewTable, NodeSummary, Submission, TableSummary};
 use firstlight_model::progress::Progress;
 use firstlight_model::stream::{Alteration, Ingested, Resumed, StreamDefinition, StreamStatus};
-use firstlight_model::upload::Upload;
+use firstlight_model::upload::{NameHolder, Upload};
 use firstlight_model::{Options, UserProgram};
 use futures::future::ready;
 use reqwest::{Method, Response};
@@ -177,7 +177,14 @@ impl Client {
     /// file's name, and its `content` is replaced.
     pub async fn upload_table(&self, name: &str, reading: Upload, file: &[u8]) -> Result<TableSummary, Error> {
         let upload = Upload { content: BASE64_STANDARD.encode(file), ..reading };
-        self.fetch(ApiRequest::new(Method::PUT, &["tables", name, "file"]).json(&upload)?, Timeouts::UNHEDGED).await
+        let replaces = format!("replaces={}", self.id_of(name).await?.as_deref().unwrap_or("none"));
+        let request = ApiRequest::new(Method::PUT, &["tables", name, "file"]).json(&upload)?.query(replaces);
+        self.fetch(request.idempotency_key(&format!("{:032x}", rand::random::<u128>())), Timeouts::UNHEDGED).await
+    }
+
+    /// The id of the view or table that has this name. A request that gives it cannot touch a later one.
+    async fn id_of(&self, name: &str) -> Result<Option<String>, Error> {
+        Ok(self.fetch::<NameHolder>(ApiRequest::new(Method::GET, &["names", name]), Timeouts::BRIEF).await?.id)
     }
 
     /// The tables and views in the catalog.
@@ -197,7 +204,13 @@ impl Client {
 
     /// Drops a view or a table. An added table's own files are not touched.
     pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
+        let id = match self.id_of(name).await? {
+            Some(id) => Some(id),
+            // This fails if the name is free. A stream's table has no id, and its drop is refused.
+            None => self.table(name).await?.id,
+        };
         let request = ApiRequest::new(Method::DELETE, &["tables", name]);
+        let request = id.into_iter().fold(request, |request, id| request.query(format!("id={id}")));
         self.nodes.send(&request, Timeouts::UNHEDGED, |_| ready(Ok(()))).await.map(drop)
     }
 

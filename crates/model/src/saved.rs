@@ -9,9 +9,21 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::stored;
+
+/// Where saved relations are in the shared store.
+pub const SAVED: &str = "saved";
+
 /// Identifies a saved relation, whatever its name. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SavedId(pub u64);
+
+impl SavedId {
+    /// The folder of a table's files, as a key in the shared store.
+    pub fn rows_key(self) -> String {
+        format!("{SAVED}/{self}/rows")
+    }
+}
 
 impl fmt::Display for SavedId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -56,21 +68,65 @@ pub enum IfTaken {
     Keep,
 }
 
-/// One change to the names of saved relations. Names are in lower case.
+/// What a statement found under the name that it changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    /// It did not look, or was planned before format 6.
+    #[default]
+    Unknown,
+    /// The name was free.
+    Nothing,
+    /// This relation had the name.
+    Relation(SavedId),
+}
+
+impl Found {
+    /// Whether the statement may change a name that `now` has.
+    pub fn admits(self, now: Found) -> bool {
+        self == Found::Unknown || self == now
+    }
+}
+
+/// One change to the names of saved relations. Names are in lower case. It touches only the relation that was `found`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields' names say it all")]
 pub enum Edit {
     /// Gives a draft a name.
-    Name { name: String, id: SavedId, if_taken: IfTaken },
+    Name {
+        name: String,
+        id: SavedId,
+        if_taken: IfTaken,
+        #[serde(deserialize_with = "stored::since::<6, _, _>")]
+        found: Found,
+    },
     /// `DROP`.
-    Drop { name: String, kind: RelationKind, may_be_missing: bool },
+    Drop {
+        name: String,
+        kind: RelationKind,
+        may_be_missing: bool,
+        #[serde(deserialize_with = "stored::since::<6, _, _>")]
+        found: Found,
+    },
     /// `ALTER ... RENAME TO`.
-    Rename { name: String, new_name: String },
+    Rename {
+        name: String,
+        new_name: String,
+        #[serde(deserialize_with = "stored::since::<6, _, _>")]
+        found: Found,
+    },
     /// Drops a draft.
     Discard(SavedId),
 }
 
 impl Edit {
+    /// What its statement found under the name that it changes.
+    pub fn found(&self) -> Found {
+        match *self {
+            Edit::Name { found, .. } | Edit::Drop { found, .. } | Edit::Rename { found, .. } => found,
+            Edit::Discard(id) => Found::Relation(id),
+        }
+    }
+
     /// The name that this edit takes, if it takes one.
     pub fn new_name(&self) -> Option<&str> {
         match self {
@@ -109,6 +165,16 @@ pub struct CatalogChange {
     pub report: String,
 }
 
+impl CatalogChange {
+    /// The name of an `IF NOT EXISTS`, which gives way if another statement takes that while its job runs.
+    pub fn yielding_name(&self) -> Option<&str> {
+        match &self.edits[..] {
+            [Edit::Name { name, if_taken: IfTaken::Keep, .. }] => Some(name),
+            _ => None,
+        }
+    }
+}
+
 /// The session in which a statement runs.
 #[derive(Clone, Debug, Default)]
 pub struct Session {
@@ -118,6 +184,8 @@ pub struct Session {
     pub temporary: Option<BTreeMap<String, SavedId>>,
     /// The edits of its transaction, if one is open. No other session sees them.
     pub uncommitted: Option<Vec<Edit>>,
+    /// The names that its temporary views read as `public.NAME`, which no temporary relation may therefore hide.
+    pub public_reads: Vec<String>,
 }
 
 impl Session {

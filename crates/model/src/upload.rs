@@ -12,6 +12,13 @@ pub const UPLOAD_BYTES_MAX: usize = 32 << 20;
 pub const UPLOAD_TOO_LARGE: &str =
     "an upload may have 32 MiB: make it Parquet, or have an administrator add the file with `firstlight table add`";
 
+/// The reply to `GET /v1/names/NAME`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NameHolder {
+    /// The id of the view or table that has the name. It is null if the name is free, or is a stream's.
+    pub id: Option<String>,
+}
+
 /// The body of `PUT /v1/tables/NAME/file`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -7,8 +7,8 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
-use firstlight_model::Failure;
 use firstlight_model::api::Refusal;
+use firstlight_model::{Failure, JobId};
 use firstlight_node::api::SubmitError;
 use serde::de::DeserializeOwned;
 
@@ -23,11 +23,13 @@ pub(crate) struct Refused {
     pub(crate) message: String,
     /// The `Retry-After` of a 429.
     retry_after_s: u32,
+    /// The job that a refused submit may have started nonetheless.
+    pub(crate) unconfirmed_job: Option<JobId>,
 }
 
 impl Refused {
     pub(crate) fn new(status: StatusCode, message: impl Into<String>) -> Refused {
-        Refused { status, message: message.into(), retry_after_s: 1 }
+        Refused { status, message: message.into(), retry_after_s: 1, unconfirmed_job: None }
     }
 }
 
@@ -56,6 +58,7 @@ impl From<SubmitError> for Refused {
                 Refused { retry_after_s: OVERLOAD_RETRY_S, ..Refused::new(StatusCode::TOO_MANY_REQUESTS, message) }
             }
             SubmitError::Failed(failure) => failure.into(),
+            SubmitError::Unconfirmed(job, failure) => Refused { unconfirmed_job: Some(job), ..failure.into() },
         }
     }
 }

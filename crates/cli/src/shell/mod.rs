@@ -23,7 +23,7 @@ use self::prompt::{Prompt, is_complete, statements};
 use crate::catalog;
 use crate::connect::Remote;
 use crate::output::{self, PrintFormat};
-use crate::query::{LocalTables, OnInterrupt, STOP_HINT, follow};
+use crate::query::{LocalTables, OnInterrupt, STOP_HINT, changes_catalog, follow};
 use crate::signals::{INTERRUPTED, Signals};
 
 const HISTORY_ENTRIES_MAX: usize = 10_000;
@@ -62,6 +62,7 @@ struct ShellSession<'a> {
     signals: &'a Signals,
     until_error: Option<Fraction>,
     format: PrintFormat,
+    is_local: bool,
 }
 
 impl Shell {
@@ -73,7 +74,13 @@ impl Shell {
     pub async fn run(&self) -> Result<ExitCode> {
         let run_interactive = async |client: &Client, signals: &Signals| {
             client.follow_members();
-            let session = ShellSession { client, signals, until_error: self.until_error, format: PrintFormat::Table };
+            let session = ShellSession {
+                client,
+                signals,
+                until_error: self.until_error,
+                format: PrintFormat::Table,
+                is_local: self.is_local(),
+            };
             if io::stdin().is_terminal() { self.run_interactive(session).await } else { session.run_script().await }
         };
         self.tables.with_client(&self.remote, run_interactive).await
@@ -178,6 +185,9 @@ impl ShellSession<'_> {
         {
             let explanation = self.signals.unless_interrupted(self.client.explain(rest.to_owned(), options)).await;
             return output::print(explanation.transpose()?.iter().map(|it| output::escaped(it.text.trim_end())));
+        }
+        if self.is_local && changes_catalog(&sql) {
+            output::note("This shell has a private node, so its views and tables last only until it ends.");
         }
         let (events, mut view) = (self.client.submit(sql, options), self.format.view(STOP_HINT));
         follow(events, view.as_mut(), self.signals, OnInterrupt::Cancel(self.client)).await.map(drop)

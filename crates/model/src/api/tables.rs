@@ -151,4 +151,7 @@ pub struct TableSummary {
     /// Whose it is, if it is a view or a table that a user has saved.
     #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
     pub saved: Option<SavedSummary>,
+    /// Tells it from every earlier or later table of its name. A stream's table has none.
+    #[serde(default, deserialize_with = "stored::since::<6, _, _>")]
+    pub id: Option<String>,
 }

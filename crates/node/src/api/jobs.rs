@@ -100,9 +100,20 @@ impl JobsApi {
         Ok(found.map(|(id, plan)| self.handle(self.jobs.share(id, Arc::new(plan)))))
     }
 
+    /// Decides the fate of a [submit that was not confirmed](SubmitError::Unconfirmed): returns its job if that was stored,
+    /// and otherwise makes sure that it never will be.
+    pub async fn withdraw(&self, job: JobId) -> Result<Option<JobHandle>, Failure> {
+        let Some(plan) = self.records.plan_or_tombstone(job).await? else {
+            // The hint would count as a running job for an hour.
+            _ = self.records.remove_hint_unless_planned(job).await;
+            return Ok(None);
+        };
+        Ok(Some(self.handle(self.jobs.share(job, Arc::new(plan)))))
+    }
+
     /// The jobs of one page, the oldest first.
     pub async fn list(&self, page: &JobPage) -> Result<Vec<JobSummary>, Failure> {
-        listing::list(&self.records, &self.membership.members(), page).await
+        listing::list(self.saver(), &self.membership.members(), page).await
     }
 
     /// How many of a user's running jobs this node takes part in.
@@ -137,6 +148,10 @@ impl JobsApi {
     /// The SQL types that the planner infers for a query's parameters, by their names, such as `$1`.
     pub async fn parameter_types(&self, user: &str, sql: String) -> Result<HashMap<String, String>, Failure> {
         self.planner.parameter_types(user, &self.session, sql).await
+    }
+
+    fn saver(&self) -> Saver<'_> {
+        Saver { catalog: &self.loader.catalog, records: &self.records }
     }
 
     fn handle(&self, job: Arc<Job>) -> JobHandle {
@@ -199,10 +214,11 @@ impl JobHandle {
             Some(Ending::Failed(why)) => JobOutcome::Failed(why),
             Some(Ending::Finished | Ending::Stopped) => {
                 // The coordinator may have died between storing the ending and publishing the output.
-                let saver = Saver { catalog: &self.api.loader.catalog, records: &self.api.records };
-                let publication = output::finalize(saver, job.id, &job.plan, &job_state).await?;
-                if let (Publication::Taken(why), Some(_)) = (publication, &job.plan.change) {
-                    return Ok(JobOutcome::Failed(why));
+                let publication = output::finalize(self.api.saver(), job.id, &job.plan, &job_state).await?;
+                match (publication, &job.plan.change) {
+                    (Publication::Taken(why), Some(_)) => return Ok(JobOutcome::Failed(why)),
+                    (Publication::NotFound, Some(_)) => return Ok(JobOutcome::Running),
+                    _ => {}
                 }
                 JobOutcome::Answered(result::load(&self.api.records, &job, job_state.epoch).await?)
             }
@@ -212,7 +228,10 @@ impl JobHandle {
     /// How far the job has got, and where it runs.
     pub async fn progress(&self) -> Result<Progress, Failure> {
         let (job, job_state) = self.poll().await?;
-        Ok(progress::of(&job, &job_state, &self.api.membership.members(), &self.api.exchange).await)
+        let mut progress = progress::of(&job, &job_state, &self.api.membership.members(), &self.api.exchange).await;
+        let refusal =
+            output::show_effect(self.api.saver(), job.id, &job.plan, &job_state, &mut progress.summary).await?;
+        Ok(Progress { error: progress.error.or(refusal), ..progress })
     }
 
     /// What the job's programs have written to standard error.
@@ -227,6 +246,23 @@ impl JobHandle {
             next = submitter.successor_to_cancel(&job, &submitter.cancel(job.id).await?).await?;
         }
         Ok(())
+    }
+
+    /// Cancels a statement, and says whether its change to the catalog has been made all the same. If not, it never will be.
+    pub async fn cancel_change(&self) -> Result<bool, Failure> {
+        self.cancel().boxed().await?;
+        let (job, job_state) = self.poll().boxed().await?;
+        let undecided = || Failure::Transient(format!("job {} has not made its change yet", job.id));
+        match job_state.ending.as_ref().ok_or_else(undecided)? {
+            Ending::Finished => {
+                match output::finalize(self.api.saver(), job.id, &job.plan, &job_state).boxed().await? {
+                    Publication::InPlace => Ok(true),
+                    Publication::Taken(_) => Ok(false),
+                    Publication::NotFound => Err(undecided()),
+                }
+            }
+            Ending::Stopped | Ending::Failed(_) => Ok(false),
+        }
     }
 
     /// Reads the job's state for a client, and tells its coordinator that somebody is still watching.

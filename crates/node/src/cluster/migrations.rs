@@ -15,6 +15,7 @@ use firstlight_storage::meta::MetaStore;
 use firstlight_storage::streams::Streams;
 use tokio::time::sleep;
 
+use super::catalog::Catalog;
 use super::membership::Membership;
 use super::versions::ClusterFormat;
 
@@ -27,6 +28,7 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(60 * 60);
 pub(crate) struct Migrations {
     pub(crate) meta: MetaStore,
     pub(crate) streams: Arc<Streams>,
+    pub(crate) catalog: Arc<Catalog>,
 }
 
 impl Migrations {
@@ -34,6 +36,7 @@ impl Migrations {
     async fn migrate_to(&self, format: u8) -> Result<(), Failure> {
         match format {
             5 => self.streams.seal_old_files().await,
+            6 => self.catalog.seal_saved_tables().await,
             _ => Ok(()),
         }
     }

@@ -13,7 +13,7 @@ use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::receipt::has_receipts;
-use crate::jobs::saving::table_report;
+use crate::jobs::report::table_report;
 use crate::scheduler::Priority;
 
 /// An answer whose rows are still Arrow. They are converted only by the node that serves a client.

@@ -35,7 +35,7 @@ use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, short_summary, state_of};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::saving::Saver;
-use crate::jobs::{output, result};
+use crate::jobs::{output, report, result};
 use crate::metrics::Metrics;
 use crate::scheduler::Priority;
 
@@ -163,8 +163,8 @@ impl CoordinatorRunner {
             // With no last event, each follower falls back to reading the job state and the result itself.
             last_event = None;
         }
-        if has_outlived_build(&job_state) {
-            // Each follower goes on to the job that takes this one's place.
+        if has_outlived_build(&job_state) || report::may_be_corrected(&job.plan) {
+            // Each follower goes on to the job that takes this one's place, or reads the corrected report.
             last_event = None;
         }
         if let Some(Ending::Failed(why)) = job_state.ending

@@ -23,6 +23,7 @@ pub(crate) mod joined;
 pub(crate) mod loader;
 pub(crate) mod output;
 pub(crate) mod receipt;
+pub(crate) mod report;
 pub(crate) mod result;
 mod sample_build;
 mod sample_pieces;

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::api::TableSummary;
+use firstlight_model::api::{JobSummary, TableSummary};
+use firstlight_model::saved::CatalogChange;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::objects::{Address, outlasting_outages};
@@ -14,6 +15,7 @@ use firstlight_storage::output::{AllowedOutputs, Output, Part, Publication};
 use firstlight_storage::retry::{retry_outages, retry_transient};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cluster::catalog::Verdict;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
@@ -155,8 +157,7 @@ pub(crate) async fn finalize(
     plan: &Plan,
     job_state: &JobState,
 ) -> Result<Publication, Failure> {
-    let change = plan.change.as_deref().filter(|change| change.draft.is_some() || !change.edits.is_empty());
-    let Some(change) = change.filter(|_| job_state.ending == Some(Ending::Finished)) else {
+    let Some(change) = change_of(plan).filter(|_| job_state.ending == Some(Ending::Finished)) else {
         return publish(plan, job_state).await;
     };
     // Once it is decided, the table may have been dropped and its files deleted.
@@ -219,10 +220,43 @@ pub(crate) async fn record_published(
     }
 }
 
-/// Whether a job has committed an output that is not known to be in place. To its users, such a job is still running.
-pub(crate) async fn is_pending(plan: &Plan, job_state: &JobState) -> bool {
-    let (Some(Ending::Finished), Some(output)) = (&job_state.ending, Output::of(plan)) else { return false };
-    timeout(LISTING_TIMEOUT, off_the_runtime(output, Output::is_in_place)).await != Ok(Ok(true))
+/// The plan's change, unless it leaves the directory as it is.
+fn change_of(plan: &Plan) -> Option<&CatalogChange> {
+    plan.change.as_deref().filter(|change| change.draft.is_some() || !change.edits.is_empty())
+}
+
+/// Corrects the `summary` of a job whose effect follows its stored ending. To its users, it is running until its output is
+/// in place and its change is made, and has failed if those are refused. Returns the reason for that.
+pub(crate) async fn show_effect(
+    saver: Saver<'_>,
+    job: JobId,
+    plan: &Plan,
+    job_state: &JobState,
+    summary: &mut JobSummary,
+) -> Result<Option<String>, Failure> {
+    if job_state.ending != Some(Ending::Finished) {
+        return Ok(None);
+    }
+    let verdict = effect(saver, job, plan).await?;
+    match verdict {
+        None => "running".clone_into(&mut summary.state),
+        Some(Err(_)) => "failed".clone_into(&mut summary.state),
+        Some(Ok(())) => {}
+    }
+    Ok(verdict.and_then(Result::err))
+}
+
+/// What became of a finished job's output and change. `None` if that is not known yet.
+async fn effect(saver: Saver<'_>, job: JobId, plan: &Plan) -> Result<Option<Verdict>, Failure> {
+    if change_of(plan).is_some() {
+        return Box::pin(saver.verdict(job, plan)).await;
+    }
+    let Some(output) = Output::of(plan) else { return Ok(Some(Ok(()))) };
+    if let Some(ended) = saver.records.ended_job(job).await? {
+        let unplaced = || "the job's output could not be put in place; its events say why".to_owned();
+        return Ok(Some((ended.summary.state == "finished").then_some(()).ok_or_else(unplaced)));
+    }
+    Ok((timeout(LISTING_TIMEOUT, off_the_runtime(output, Output::is_in_place)).await == Ok(Ok(true))).then_some(Ok(())))
 }
 
 /// Runs a blocking, idempotent step on the plan's output, if it has one, and retries transient failures.

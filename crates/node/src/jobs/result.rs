@@ -13,6 +13,7 @@ use firstlight_storage::shared::SharedStore;
 use crate::cluster::records::{JobRecords, result_prefix, rows_prefix};
 use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
 use crate::jobs::job::Job;
+use crate::jobs::report;
 
 /// Starts a frame that has, in place of rows, the key of the object that holds them. No Arrow stream starts so.
 const POINTER: &[u8] = b"rows at ";
@@ -41,6 +42,11 @@ pub(crate) async fn save(
 
 /// Reads a job's last event, and opens any rows that the event does not hold.
 pub(crate) async fn load(records: &JobRecords, job: &Job, epoch: u32) -> Result<Delivery, Failure> {
+    let Delivery { event, more_rows } = load_as_stored(records, job, epoch).await?;
+    Ok(Delivery { event: Box::pin(report::corrected(records.store(), job.id, &job.plan, event)).await?, more_rows })
+}
+
+async fn load_as_stored(records: &JobRecords, job: &Job, epoch: u32) -> Result<Delivery, Failure> {
     if let Some(event) = records.inline_result(job.id).await? {
         return Ok(EncodedEvent::from_bytes(&event)?.into());
     }

@@ -6,16 +6,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use firstlight_compute::budget;
 use firstlight_model::api::TableDefinition;
-use firstlight_model::saved::{CatalogChange, Draft, Edit, IfTaken, RelationKind, SavedId};
+use firstlight_model::saved::{CatalogChange, Draft, Edit, Found, IfTaken, RelationKind, SavedId};
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::tables::Table;
 
 use crate::cluster::catalog::{Catalog, Directory, Editor, Outcome, Saved, Verdict};
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;
+use crate::jobs::report;
 use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::refuse_name_in_use;
 
@@ -25,8 +25,20 @@ const OUTCOMES_KEPT: usize = 128;
 /// The two stores that a change concerns.
 #[derive(Clone, Copy)]
 pub(crate) struct Saver<'a> {
-    pub(crate) catalog: &'a Catalog,
+    pub(crate) catalog: &'a Arc<Catalog>,
     pub(crate) records: &'a JobRecords,
+}
+
+/// A file that is to become a table.
+pub(crate) struct UploadedFile {
+    /// The name that it is stored under.
+    pub(crate) file_name: String,
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) reading: TableDefinition,
+    /// What its sender found under the table's name.
+    pub(crate) found: Found,
+    /// A digest that every attempt at this upload has, if it has an idempotency key.
+    pub(crate) request: Option<u64>,
 }
 
 impl Saver<'_> {
@@ -47,70 +59,99 @@ impl Saver<'_> {
             if let Some(verdict) = self.verdict_in(&directory, job, plan).await? {
                 return Ok(verdict);
             }
+            let is_taken = change.yielding_name().is_some_and(|name| directory.named.contains_key(name));
             let before = Vec::from_iter(directory.relations().chain(draft.iter().flatten()).cloned());
             let verdict = match draft.clone() {
                 Ok(draft) => self.try_change(&mut directory, editor, draft, &change.edits).await?,
                 Err(why) => Err(why),
             };
-            directory.outcomes.push_back(Outcome { job, nonce: plan.nonce, verdict: verdict.clone() });
+            let outcome = Outcome { job, nonce: plan.nonce, has_yielded: is_taken && verdict.is_ok(), verdict };
+            directory.outcomes.push_back(outcome.clone());
             while directory.outcomes.len() > OUTCOMES_KEPT && self.is_over(directory.outcomes[0].job).await? {
                 directory.outcomes.pop_front();
             }
             if self.catalog.swap_directory(version, &directory).await? {
-                if let (Err(_), Some((id, _))) = (&verdict, &change.draft) {
+                if let (Err(_), Some((id, _))) = (&outcome.verdict, &change.draft) {
                     // The garbage collector would do this too, but a user at their quota could fill the store meanwhile.
                     _ = self.catalog.delete_saved(*id).await;
                 } else {
                     _ = self.dispose_of(directory.lacking(before)).await;
                 }
-                return Ok(verdict);
+                return self.verdict_of(&outcome).await;
             }
         }
     }
 
-    /// Makes a change that no job carries. After a transient failure, it may or may not have been made.
-    pub(crate) async fn commit(self, editor: Editor<'_>, draft: Option<Saved>, edits: &[Edit]) -> Result<(), Failure> {
+    /// Makes edits that no job carries. After a transient failure, they may or may not have been made.
+    pub(crate) async fn commit(self, editor: Editor<'_>, edits: &[Edit]) -> Result<(), Failure> {
+        self.commit_once(editor, None, edits, None).await.map(drop)
+    }
+
+    /// The same, with a new `draft`. If an earlier attempt at the same `request` has been committed, this changes nothing,
+    /// and returns that one's relation.
+    async fn commit_once(
+        self,
+        editor: Editor<'_>,
+        draft: Option<Saved>,
+        edits: &[Edit],
+        request: Option<u64>,
+    ) -> Result<Option<SavedId>, Failure> {
         loop {
             let (version, mut directory) = self.catalog.directory().await?;
+            if let Some((request, draft)) = request.zip(draft.as_ref()) {
+                if let Some(earlier) = directory.uploaded_by(request) {
+                    return Ok(Some(earlier));
+                }
+                directory.note_upload(request, draft.id);
+            }
             let before = Vec::from_iter(directory.relations().cloned());
             self.try_change(&mut directory, editor, draft.clone(), edits).await?.map_err(Failure::Permanent)?;
             if self.catalog.swap_directory(version, &directory).await? {
                 _ = self.dispose_of(directory.lacking(before)).await;
-                return Ok(());
+                return Ok(None);
             }
         }
     }
 
-    /// Makes a table of one file, in place of any that the editor has under this name, if all of it can be read.
+    /// Makes a table of one file, in place of any that the editor has under this name, if all of it can be read. Returns
+    /// the table's id.
     pub(crate) async fn upload(
         self,
         pool: &Pool,
         editor: Editor<'_>,
         name: &str,
-        (file_name, bytes): (String, Vec<u8>),
-        reading: TableDefinition,
-    ) -> Result<(), Failure> {
-        let id = SavedId(rand::random());
+        file: UploadedFile,
+    ) -> Result<SavedId, Failure> {
+        let (UploadedFile { file_name, bytes, reading, found, request }, id) = (file, SavedId(rand::random()));
         let draft = Saved { id, kind: RelationKind::Table, owner: editor.user.to_owned(), bytes: bytes.len() as u64 };
-        let edits = [Edit::Name { name: name.to_owned(), id, if_taken: IfTaken::Replace }];
+        let edits = [Edit::Name { name: name.to_owned(), id, if_taken: IfTaken::Replace, found }];
         let mut trial = self.catalog.directory().await?.1;
+        if let Some(earlier) = request.and_then(|request| trial.uploaded_by(request)) {
+            return Ok(earlier);
+        }
         self.try_change(&mut trial, editor, Some(draft.clone()), &edits).await?.map_err(Failure::Permanent)?;
 
         self.catalog.store_saved_file(id, &file_name, bytes).await?;
         let save = async {
-            self.catalog.index_saved(id, reading).await?;
+            if self.catalog.index_saved(id, reading).await?.bytes != draft.bytes {
+                return Err(Failure::Permanent(
+                    "the file's name says that it is not data: end it with .parquet, .csv, .tsv or .jsonl".to_owned(),
+                ));
+            }
             let table = self.catalog.saved_files(id).await?;
             let statement = Statement::new(editor.user, &format!("the upload of {name}"));
             pool.run_reading(Priority::Quick, statement.account(pool, None), true, move || read_through(&table))
                 .await?;
-            self.commit(editor, Some(draft), &edits).await
+            self.commit_once(editor, Some(draft), &edits, request).await
         };
         let outcome = save.await;
-        if let Err(Failure::Permanent(_)) = outcome {
+        if let Err(Failure::Permanent(_)) | Ok(Some(_)) = outcome
+            && outcome != Ok(Some(id))
+        {
             _ = self.catalog.delete_saved(id).await;
         }
         let folder = self.catalog.saved_folder(id);
-        outcome.map_err(|failure| {
+        outcome.map(|earlier| earlier.unwrap_or(id)).map_err(|failure| {
             failure.reworded(|why| why.replace(&format!("{folder}/"), "").replace(&folder, "the file"))
         })
     }
@@ -167,7 +208,7 @@ impl Saver<'_> {
 
     async fn verdict_in(self, directory: &Directory, job: JobId, plan: &Plan) -> Result<Option<Verdict>, Failure> {
         if let Some(outcome) = directory.outcomes.iter().find(|it| (it.job, it.nonce) == (job, plan.nonce)) {
-            return Ok(Some(outcome.verdict.clone()));
+            return self.verdict_of(outcome).await.map(Some);
         }
         Ok(match self.records.ended_job(job).await? {
             Some(ended) if ended.summary.state == "finished" => Some(Ok(())),
@@ -175,6 +216,14 @@ impl Saver<'_> {
             None if self.is_collected(job).await? => Some(Err(format!("job {job} has been collected"))),
             None => None,
         })
+    }
+
+    /// The directory forgets an outcome soon after its job's end, so whoever learns of it first corrects the job's report.
+    async fn verdict_of(self, outcome: &Outcome) -> Result<Verdict, Failure> {
+        if outcome.has_yielded {
+            report::note_yielded(self.records.store(), outcome.job, outcome.nonce).await?;
+        }
+        Ok(outcome.verdict.clone())
     }
 
     async fn is_over(self, job: JobId) -> Result<bool, Failure> {
@@ -192,12 +241,4 @@ fn read_through(table: &Table) -> Result<(), Failure> {
     let columns = Vec::from_iter(0..table.schema().fields().len());
     (0..table.block_count())
         .try_for_each(|block| table.batches(block, &columns)?.try_for_each(|batch| batch.and_then(|_| budget::check())))
-}
-
-/// The one row with which a job that makes a table answers, in place of the rows that it wrote.
-pub(crate) fn table_report(change: &CatalogChange, rows_written: u64) -> RecordBatch {
-    let result: ArrayRef = Arc::new(StringArray::from(vec![change.report.as_str()]));
-    let rows: ArrayRef = Arc::new(Int64Array::from(vec![rows_written as i64]));
-    let columns = [("result", result, true), ("rows", rows, true)];
-    RecordBatch::try_from_iter_with_nullable(columns).expect("both columns have one row")
 }

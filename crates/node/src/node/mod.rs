@@ -151,7 +151,6 @@ impl Node {
         versions::adopt_format(&meta).await?;
         retry_step(&meta, || rollback_detector.fence()).await?;
         stores::note_etcd(&settings, &store).await;
-        let migrations = Migrations { meta: meta.clone(), streams: streams.clone() };
 
         let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
         limit_cached_footers(index_bytes / 2);
@@ -159,6 +158,7 @@ impl Node {
         let catalog =
             Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache, quota));
         Box::pin(catalog.load_indexes()).await;
+        let migrations = Migrations { meta: meta.clone(), streams: streams.clone(), catalog: catalog.clone() };
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
         let opened = retry_step(&meta, || before_joining(meta.clone())).await?;

@@ -38,6 +38,7 @@ use crate::operations::planning::Planner;
 use crate::operations::samples::SampleKeeper;
 use crate::operations::spreading::Spreader;
 use crate::operations::submit::{SubmitCounter, Submitter};
+use crate::operations::view_columns::ViewColumns;
 use crate::scheduler::Pool;
 use crate::sinks::Sinks;
 use crate::streams::continuous::ContinuousPlanner;
@@ -169,11 +170,17 @@ impl Wiring {
         });
         self.lifecycle.spawn_vital("the placement of sinks", sinks.clone().run());
 
+        let view_columns = Arc::new(ViewColumns::new(jobs.planner.clone()));
         let api = NodeApi {
             sinks: SinksApi(sinks),
             jobs,
             streams: self.start_streams(stream_listings, threads),
-            catalog: CatalogApi { catalog: self.catalog, records: self.records.clone(), pool: self.pool.clone() },
+            catalog: CatalogApi {
+                catalog: self.catalog,
+                records: self.records.clone(),
+                pool: self.pool.clone(),
+                view_columns,
+            },
             cluster: ClusterApi {
                 membership: self.membership.clone(),
                 exchange: self.exchange,

@@ -11,12 +11,13 @@ use firstlight_model::Failure;
 use firstlight_model::api::{JobPage, JobSummary};
 
 use crate::cluster::membership::Members;
-use crate::cluster::records::JobRecords;
 use crate::jobs::job::short_summary;
 use crate::jobs::output;
+use crate::jobs::saving::Saver;
 
 /// The jobs of one `page`, the oldest first.
-pub(crate) async fn list(records: &JobRecords, members: &Members, page: &JobPage) -> Result<Vec<JobSummary>, Failure> {
+pub(crate) async fn list(saver: Saver<'_>, members: &Members, page: &JobPage) -> Result<Vec<JobSummary>, Failure> {
+    let records = saver.records;
     let mut current = if page.before.is_none() { records.current_jobs().await? } else { Vec::new() };
     let recent = records.ended_jobs().await?;
     current.retain(|(job, ..)| !recent.contains_key(job));
@@ -42,12 +43,11 @@ pub(crate) async fn list(records: &JobRecords, members: &Members, page: &JobPage
     }
 
     let summaries = current.iter().map(async |(job, plan, state)| {
-        let summary = short_summary(*job, plan, state, members);
-        if output::is_pending(plan, state).await {
-            JobSummary { state: "running".to_owned(), ..summary }
-        } else {
-            summary
+        let mut summary = short_summary(*job, plan, state, members);
+        if output::show_effect(saver, *job, plan, state, &mut summary).await.is_err() {
+            "running".clone_into(&mut summary.state);
         }
+        summary
     });
     let summaries = futures::future::join_all(Vec::from_iter(summaries)).await;
     let (running, just_ended): (Vec<_>, Vec<_>) = summaries.into_iter().partition(|job| job.state == "running");

@@ -33,6 +33,7 @@ pub(crate) mod spreading;
 mod statements;
 mod stream_samples;
 pub(crate) mod submit;
+pub(crate) mod view_columns;
 
 use firstlight_model::Failure;
 use firstlight_storage::retry::{attempts, retry_transient_with};

@@ -29,7 +29,7 @@ use crate::cluster::records::JobRecords;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::joined;
 use crate::jobs::output::Outputs;
-use crate::jobs::saving::table_report;
+use crate::jobs::report::table_report;
 use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::{ContinuousPlanner, WindowRequest};
 

@@ -104,7 +104,8 @@ impl Submitter {
                 return Ok(false);
             }
         }
-        Ok(plan.work == former.work)
+        let [before, now] = [former, plan].map(|plan| plan.change.iter().flat_map(|change| &change.edits));
+        Ok(plan.work == former.work && before.zip(now).all(|(before, now)| before.found().admits(now.found())))
     }
 
     /// Whether two versions have one source, and the same columns, since clients have been told the answer's. Each saved or

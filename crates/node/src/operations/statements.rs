@@ -115,11 +115,16 @@ impl<P: QueryPlanner> Translator<'_, P> {
             _ if is_temporary && self.session.temporary.is_none() => {
                 return Err(refusal("Not supported: TEMPORARY, but in a session on the PostgreSQL port; leave it out"));
             }
+            _ if is_temporary && self.session.public_reads.contains(&name) => {
+                return Err(refusal(format!(
+                    "Not supported: a temporary view reads public.{name}, which this would hide; choose another name"
+                )));
+            }
             _ if is_temporary => {
                 change.edits.extend(self.session.temporary(&name).map(Edit::Discard));
                 change.temporary.push((name.clone(), Some(id)));
             }
-            _ => change.edits.push(Edit::Name { name: name.clone(), id, if_taken }),
+            _ => change.edits.push(Edit::Name { name: name.clone(), id, if_taken, found: directory.found(&name) }),
         }
         // What is replaced makes room, unless it stays until a transaction is committed.
         let committed_bytes = catalog.directory().await?.1.bytes_of(self.user);
@@ -183,7 +188,12 @@ impl<P: QueryPlanner> Translator<'_, P> {
             } else if !self.is_saved(&directory, &name).await? && may_be_missing {
                 continue;
             } else {
-                change.edits.push(Edit::Drop { name: name.clone(), kind, may_be_missing });
+                change.edits.push(Edit::Drop {
+                    name: name.clone(),
+                    kind,
+                    may_be_missing,
+                    found: directory.found(&name),
+                });
             }
             dropped.push(name);
         }
@@ -202,8 +212,9 @@ impl<P: QueryPlanner> Translator<'_, P> {
         if !self.is_saved(&directory, &name).await? && may_be_missing {
             return Ok(unchanged("There is no such table or view".to_owned()));
         }
-        let report = format!("Renamed {name} to {new_name}");
-        let change = CatalogChange { edits: vec![Edit::Rename { name, new_name }], report, ..CatalogChange::default() };
+        let (report, found) = (format!("Renamed {name} to {new_name}"), directory.found(&name));
+        let change =
+            CatalogChange { edits: vec![Edit::Rename { name, new_name, found }], report, ..CatalogChange::default() };
         self.check(&mut directory, None, &change).await.map(|()| change)
     }
 
@@ -221,9 +232,15 @@ impl<P: QueryPlanner> Translator<'_, P> {
 
     /// Leaves to an open transaction the edits that others would see.
     fn in_session(&self, mut change: CatalogChange) -> Result<CatalogChange, Failure> {
-        let Session { is_administrator, temporary, uncommitted } = self.session;
+        let Session { is_administrator, temporary, uncommitted, .. } = self.session;
         if uncommitted.is_some() {
             change.uncommitted = change.edits.extract_if(.., |edit| !matches!(edit, Edit::Discard(_))).collect();
+        }
+        for edit in &mut change.uncommitted {
+            // The transaction goes on as if the relation were its own, so its commit cannot give way to another.
+            if let Edit::Name { if_taken: if_taken @ IfTaken::Keep, .. } = edit {
+                *if_taken = IfTaken::Refuse;
+            }
         }
         let added = change.temporary.iter().filter(|(_, id)| id.is_some()).count() + change.uncommitted.len();
         if added > 0

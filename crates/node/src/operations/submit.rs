@@ -57,6 +57,8 @@ pub enum SubmitError {
     Overloaded,
     /// The job could not be planned or stored.
     Failed(Failure),
+    /// The metadata store did not confirm this job, but may have stored it. If so, it will run.
+    Unconfirmed(JobId, Failure),
 }
 
 impl From<Failure> for SubmitError {
@@ -171,14 +173,17 @@ impl Submitter {
         // Register as the job's coordinator before the hint is stored. Otherwise this node could see a hint that names
         // it for a job that it does not coordinate, and begin a takeover.
         let claim = Claim::new(&self.coordinators, id);
-        if !self.store(id, &plan, request, &answer_schema::encode(&plan, answer_schema.as_ref())).await? {
+        let unconfirmed = |it: Failure| if it.is_retryable() { SubmitError::Unconfirmed(id, it) } else { it.into() };
+        let schema = answer_schema::encode(&plan, answer_schema.as_ref());
+        if !self.store(id, &plan, request, &schema).await.map_err(unconfirmed)? {
             // This submit may have been so slow that another has taken its name, perhaps for the same query.
             if let Some((id, plan)) = self.continuous.claim_name(id, &mut Plan::clone(&plan)).await? {
                 return Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), updates: None });
             }
             let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
             // A write that missed its deadline leads here, so the store is probably still slow.
-            let stored = retry_briefly(|| self.records.plan_and_request(id)).await?.ok_or_else(vanished)?;
+            let stored =
+                retry_briefly(|| self.records.plan_and_request(id)).await.map_err(unconfirmed)?.ok_or_else(vanished)?;
             // If the stored plan is this very one, then its output's hidden folder belongs to the job.
             if stored.0 != *plan {
                 output::discard(&plan).await;

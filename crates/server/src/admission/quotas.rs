@@ -111,7 +111,8 @@ impl Quotas {
         submission: Submission,
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, Refused> {
-        let _place = self.submits.enter(user).await;
+        let place = abandoned.run_until_cancelled(self.submits.enter(user)).await;
+        let _place = place.ok_or_else(|| Refused::new(StatusCode::SERVICE_UNAVAILABLE, "the submit was abandoned"))?;
         let check = |(own, all)| check_quota("jobs running", user, own, all, self.jobs_max);
         // Each count costs more than the last, and only the exact one may refuse a job.
         let at_most = jobs.running_count().await.max(jobs.running_here_for(user));

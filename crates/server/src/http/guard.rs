@@ -32,6 +32,7 @@ pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
             | "/v1/jobs/{job}"
             | "/v1/jobs/{job}/events"
             | "/v1/jobs/{job}/result"
+            | "/v1/names/{name}"
             | "/v1/tables"
             | "/v1/tables/{name}"
             | "/v1/streams"

@@ -73,6 +73,7 @@ pub(crate) fn routes(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, in
         .routes(routes!(tables::list_tables))
         .routes(routes!(tables::add_table, tables::show_table, tables::drop_table))
         .routes(routes!(tables::upload_table))
+        .routes(routes!(tables::look_up_name))
         .routes(routes!(tables::update_sample))
         .routes(routes!(streams::list))
         .routes(routes!(streams::create, streams::alter, streams::show, streams::remove))

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, RawQuery, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use firstlight_model::access::Role;
 use firstlight_model::api::{NewTable, TableSummary};
-use firstlight_model::upload::{UPLOAD_BYTES_MAX, Upload};
+use firstlight_model::saved::{Found, SavedId};
+use firstlight_model::upload::{NameHolder, UPLOAD_BYTES_MAX, Upload};
 use firstlight_node::api::{AddAttempt, CatalogApi};
 
 use super::guard::unauthorized;
@@ -47,7 +48,11 @@ pub(super) async fn add_table(
     put,
     path = "/v1/tables/{name}/file",
     request_body = Upload,
-    params(("name" = String, Path)),
+    params(
+        ("name" = String, Path),
+        ("replaces" = Option<String>, Query, description = "Refuses the upload unless the table of this id, or `none`, has the name."),
+        ("Idempotency-Key" = Option<String>, Header, description = "A repeat with the same key changes nothing."),
+    ),
     responses((status = OK, body = TableSummary))
 )]
 pub(super) async fn upload_table(
@@ -55,10 +60,27 @@ pub(super) async fn upload_table(
     State(quotas): State<Arc<Quotas>>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
+    RawQuery(query): RawQuery,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<TableSummary>, Refused> {
+    let found = match parameter(query.as_deref(), "replaces=") {
+        None => Found::Unknown,
+        Some("none") => Found::Nothing,
+        Some(id) => Found::Relation(SavedId(parse_id(id)?)),
+    };
+    let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes());
     let (body, _reservation) = quotas.read(&caller.user, body, UPLOAD_BYTES_MAX / 2 * 3).await?;
-    Ok(Json(catalog.upload_table(&caller.user, &caller.session(), &name, parse(&body)?).await?))
+    Ok(Json(catalog.upload_table(&caller.user, &caller.session(), (&name, found), key, parse(&body)?).await?))
+}
+
+/// What has a name now. A drop or an upload that gives this id cannot touch a later table, however late it arrives.
+#[utoipa::path(get, path = "/v1/names/{name}", params(("name" = String, Path)), responses((status = OK, body = NameHolder)))]
+pub(super) async fn look_up_name(
+    State(catalog): State<CatalogApi>,
+    Path(name): Path<String>,
+) -> Result<Json<NameHolder>, Refused> {
+    Ok(Json(NameHolder { id: catalog.id_of(&name).await?.map(|id| format!("{id:016x}")) }))
 }
 
 /// Every table and view, with its columns.
@@ -97,24 +119,48 @@ pub(super) async fn update_sample(
 }
 
 /// Drops a view or a table. An analyst may drop only their own. An added table's files are not touched.
-#[utoipa::path(delete, path = "/v1/tables/{name}", params(("name" = String, Path)), responses((status = NO_CONTENT)))]
+#[utoipa::path(
+    delete,
+    path = "/v1/tables/{name}",
+    params(
+        ("name" = String, Path),
+        ("id" = Option<String>, Query, description = "Drops only the table of this id, and succeeds if that is gone."),
+    ),
+    responses((status = NO_CONTENT))
+)]
 pub(super) async fn drop_table(
     State(catalog): State<CatalogApi>,
     State(tokens): State<Arc<Tokens>>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
+    RawQuery(query): RawQuery,
 ) -> Result<Response, Refused> {
     if tokens.is_revoked(&caller).await? {
         return Ok(unauthorized());
     }
     let is_administrator = caller.role == Role::Administrator;
-    let is_dropped = match catalog.owner_of(&name).await? {
-        Some(owner) if is_administrator || owner == caller.user => catalog.drop_saved(&owner, &name).await?,
-        _ if is_administrator => catalog.drop_table(&name).await?,
+    let id = parameter(query.as_deref(), "id=").map(parse_id).transpose()?;
+    let is_dropped = match catalog.find_saved(&name, id).await? {
+        Some((id, owner)) if is_administrator || owner == caller.user => {
+            catalog.drop_saved(&name, id).await.map(|()| true)?
+        }
+        _ if is_administrator => catalog.drop_table(&name, id).await?,
+        None if id.is_some() && catalog.id_of(&name).await? != id => false,
         None if catalog.table(&name).await?.is_none() => false,
         _ => caller.require(Role::Administrator, "dropping a table that is not one's own").map(|()| false)?,
     };
-    if is_dropped { Ok(StatusCode::NO_CONTENT.into_response()) } else { Err(unknown(&name)) }
+    if is_dropped || id.is_some() { Ok(StatusCode::NO_CONTENT.into_response()) } else { Err(unknown(&name)) }
+}
+
+fn parameter<'a>(query: Option<&'a str>, prefix: &str) -> Option<&'a str> {
+    query?.split('&').find_map(|pair| pair.strip_prefix(prefix))
+}
+
+fn parse_id(text: &str) -> Result<u64, Refused> {
+    let refusal = |_| {
+        Refused::new(StatusCode::BAD_REQUEST, format!("{text:?} is not a table's id; GET /v1/names/NAME gives that"))
+    };
+    u64::from_str_radix(text, 16).map_err(refusal)
 }
 
 fn unknown(name: &str) -> Refused {

@@ -11,7 +11,6 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use firstlight_compute::ArrowRows;
 use firstlight_model::api::{self, Event, Submission};
-use firstlight_model::saved::CatalogChange;
 use firstlight_model::{Failure, Fraction, Options};
 use firstlight_node::api::{Delivery, JobHandle, JobsApi, MoreRows, Tasks};
 use tokio::sync::mpsc;
@@ -27,8 +26,8 @@ use crate::admission::Quotas;
 
 /// How long to keep trying to follow or cancel a job. An HTTP client would fail over to another node, but a session is
 /// tied to this one.
-const REFOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
-const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
+pub(super) const REFOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
 
 /// What the reader of a stored result holds in its buffers.
 const READER_BYTES: usize = 2 << 20;
@@ -149,11 +148,6 @@ impl JobAnswer {
         }
     }
 
-    /// What the job does to the catalog.
-    pub(super) fn catalog_change(&self) -> Option<&CatalogChange> {
-        self.job.plan().change.as_deref()
-    }
-
     /// About how much memory is held by the rows that have been read and not yet given.
     pub(super) fn read_ahead_bytes(&self) -> usize {
         self.rows.bytes() + if self.more_rows.is_some() { READER_BYTES } else { 0 }
@@ -197,8 +191,6 @@ impl JobAnswer {
 
     async fn on_event(&mut self, Delivery { event, more_rows }: Delivery) -> Result<()> {
         let answer = match event.decode()? {
-            // The client is not sent the report of a change.
-            Event::Started(_) if self.catalog_change().is_some() => return Ok(()),
             Event::Started(started) => {
                 self.table_ages = started.as_of.iter().filter_map(|(name, as_of)| as_of.note(name)).collect();
                 let found = Vec::from_iter(started.columns.into_iter().map(Field::from));

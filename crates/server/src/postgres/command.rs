@@ -4,6 +4,24 @@ use sqlparser::tokenizer::Token;
 
 use super::error::{Error, Result, code};
 
+/// The words that may follow `BEGIN`.
+const TRANSACTION_MODE_WORDS: [&str; 14] = [
+    "work",
+    "transaction",
+    "isolation",
+    "level",
+    "serializable",
+    "repeatable",
+    "read",
+    "committed",
+    "uncommitted",
+    "only",
+    "write",
+    "not",
+    "deferrable",
+    ",",
+];
+
 /// A statement about the session. Names are in lower case, unless they were quoted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Command {
@@ -24,6 +42,7 @@ pub(crate) enum Command {
     },
     ResetAll,
     DiscardAll,
+    DiscardTemporary,
     /// `SHOW` of one setting, or of all.
     Show(Option<String>),
     /// `DEALLOCATE` of one prepared statement, or of all.
@@ -46,6 +65,14 @@ impl Command {
         let mode = words.windows(2).rfind(|pair| matches!(pair, ["read", "only" | "write"]));
         let is_read_only = mode.map(|pair| pair[1] == "only");
         Ok(Some(match words[..] {
+            ["begin", ref modes @ ..] | ["start", "transaction", ref modes @ ..]
+                if let Some(stray) = modes.iter().find(|word| !TRANSACTION_MODE_WORDS.contains(word)) =>
+            {
+                return Err(Error::new(
+                    code::SYNTAX_ERROR,
+                    format!("Syntax error at {stray}: end BEGIN with a semicolon"),
+                ));
+            }
             ["begin", ..] | ["start", "transaction", ..] => Command::Begin(is_read_only),
             ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Command::Commit,
             ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => Command::Rollback,
@@ -69,6 +96,7 @@ impl Command {
             ["show", "tables" | "views" | "create" | "columns", ..] | ["show", "all", "tables"] => return Ok(None),
             ["show", ref name @ ..] => Command::Show(one_or_all(&name_of(name))),
             ["discard", "all"] => Command::DiscardAll,
+            ["discard", "temp" | "temporary"] => Command::DiscardTemporary,
             ["discard", _] => Command::NoOp("DISCARD"),
             ["deallocate", .., name] => Command::Deallocate(one_or_all(name)),
             ["close", name] => Command::Close(one_or_all(name)),

@@ -27,6 +27,7 @@ pub(crate) mod code {
     pub(crate) const INVALID_PASSWORD: &str = "28P01";
     pub(crate) const INVALID_CURSOR_NAME: &str = "34000";
     pub(crate) const INVALID_SAVEPOINT_SPECIFICATION: &str = "3B001";
+    pub(crate) const SERIALIZATION_FAILURE: &str = "40001";
     pub(crate) const SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION: &str = "42000";
     pub(crate) const INSUFFICIENT_PRIVILEGE: &str = "42501";
     pub(crate) const SYNTAX_ERROR: &str = "42601";
@@ -47,10 +48,11 @@ pub(crate) mod code {
 
 /// The engine's failures are plain messages, since they are stored and sent as such, so their SQLSTATE is inferred from
 /// a phrase in them. The first match wins.
-const CODES_BY_PHRASE: [(&str, &str); 20] = [
+const CODES_BY_PHRASE: [(&str, &str); 21] = [
     ("syntax error", code::SYNTAX_ERROR),
     ("there is no table named", code::UNDEFINED_TABLE),
     ("already exists", code::DUPLICATE_TABLE),
+    ("another session has changed ", code::SERIALIZATION_FAILURE),
     ("permission denied: ", code::INSUFFICIENT_PRIVILEGE),
     ("no room to save", code::DISK_FULL),
     ("no field named", code::UNDEFINED_COLUMN),

@@ -22,6 +22,7 @@
 mod answer;
 mod catalog;
 mod cells;
+mod change;
 mod command;
 mod copy;
 mod error;

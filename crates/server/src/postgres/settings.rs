@@ -180,9 +180,11 @@ impl SessionSettings {
         Ok(None)
     }
 
-    /// `RESET ALL`.
+    /// `RESET ALL`. A read-only transaction stays so.
     pub(crate) fn reset_all(&mut self) {
+        let stays_read_only = self.transaction_state() != TransactionState::Idle && self.is_read_only();
         self.current = Overrides { edit_count: self.current.edit_count, ..Overrides::default() };
+        self.set_read_only(stays_read_only.then_some(true));
     }
 
     /// `READ ONLY` or `READ WRITE`, if either was said, for the rest of the transaction.

@@ -49,6 +49,7 @@ pub(crate) struct Statement {
     pub(crate) copy: Option<CopyFormat>,
     /// The statement's text, each fragment with its offset in the client's text, in characters.
     fragments: Vec<(usize, Fragment)>,
+    public_names: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -73,6 +74,8 @@ pub(crate) struct Bound {
     /// For each fragment, its range of characters in `sql`, and its offset in the client's text.
     origins: Vec<(Range<usize>, usize)>,
     pub(crate) values: BoundValues,
+    /// The relations that the client's text looks up as `public.NAME`, a qualifier that `sql` may lack.
+    pub(crate) public_names: Vec<String>,
 }
 
 /// How the values of a statement's parameters begin, by which they are recognised in the names of computed columns.
@@ -161,6 +164,13 @@ impl Statement {
             (None, _) => (query, 0),
         };
 
+        // Without its qualifier, the next word could make this another kind of statement.
+        if words.get(next + 1) == Some(&&Token::Period)
+            && ["public", "pg_catalog", "firstlight"].iter().any(|it| is_word(words[next], it))
+        {
+            return Err(Error::new(code::SYNTAX_ERROR, "Syntax error: a statement cannot start with a qualified name"));
+        }
+
         let mut fragments = Vec::new();
         let mut copied_to = None;
         let mut brackets = Vec::new();
@@ -220,7 +230,7 @@ impl Statement {
                 copied_to = None;
             }
         }
-        Ok(Statement { kind, copy: None, fragments })
+        Ok(Statement { kind, copy: None, fragments, public_names: public_names(&words) })
     }
 
     /// The type of each parameter, for when neither the client nor the planner gives one.
@@ -242,8 +252,15 @@ impl Statement {
     /// Puts the [literals](super::parameters::literal) in place of the parameters. A parameter that has none stays as
     /// `$N`, for the planner to infer its type.
     pub(crate) fn bind(&self, literals: &[String]) -> Result<Bound> {
-        let (mut bound, mut length) =
-            (Bound { sql: String::new(), origins: Vec::new(), values: BoundValues::default() }, 0);
+        let (mut bound, mut length) = (
+            Bound {
+                sql: String::new(),
+                origins: Vec::new(),
+                values: BoundValues::default(),
+                public_names: self.public_names.clone(),
+            },
+            0,
+        );
         for (origin, fragment) in &self.fragments {
             let text = match fragment {
                 Fragment::Sql(text) => text,
@@ -300,6 +317,18 @@ impl Bound {
 fn words_of<'a>(lexemes: &'a [Lexeme]) -> (Vec<usize>, Vec<&'a Token>) {
     let tokens = lexemes.iter().map(|lexeme| &lexeme.token).enumerate();
     tokens.filter(|(_, token)| !matches!(token, Token::Whitespace(_))).unzip()
+}
+
+/// The names that follow `public.`, in lower case, other than a function's or the one that a `CREATE` gives.
+fn public_names(words: &[&Token]) -> Vec<String> {
+    let is_create = words.first().is_some_and(|verb| is_word(verb, "create"));
+    let start = if is_create { words.iter().take_while(|word| !is_word(word, "as")).count() } else { 0 };
+    let names = (start..words.len()).filter_map(|at| match words[at..] {
+        [_, _, _, Token::LParen, ..] => None,
+        [schema, Token::Period, name, ..] if is_word(schema, "public") => Some(word_of(name).to_lowercase()),
+        _ => None,
+    });
+    BTreeSet::from_iter(names).into_iter().collect()
 }
 
 /// The names of a statement's `WITH` queries, in lower case, and perhaps some others.

@@ -33,6 +33,7 @@ pub use self::allowed::AllowedOutputs;
 use self::objects::ObjectOutput;
 use crate::durable::{create_folder, sync_folder};
 use crate::objects::{Address, Upload};
+use crate::shared::check_mounted_above;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -121,8 +122,9 @@ impl Output {
         if let Some(output) = self.in_store()? {
             return output.prepare();
         }
-        self.check_no_links()?;
-        create_folder(&self.staging).map_err(|error| self.failure(&error))
+        self.check_place()?;
+        create_folder(&self.staging).map_err(|error| self.failure(&error))?;
+        self.check_mounted()
     }
 
     /// Starts a file, whose name will end in `extension`.
@@ -137,7 +139,7 @@ impl Output {
                 written_bytes: 0,
             });
         }
-        self.check_no_links()?;
+        self.check_place()?;
         // Use `File::create_new`, not `tempfile`'s private mode, so that others can read the output if the umask
         // allows.
         let file =
@@ -151,7 +153,7 @@ impl Output {
         if let Some(output) = self.in_store()? {
             return output.assemble(epoch, parts);
         }
-        self.check_no_links()?;
+        self.check_place()?;
         allowed::check_vacant(&self.target)?;
         let folder = self.folder_of(epoch);
         let build = || {
@@ -172,7 +174,10 @@ impl Output {
     pub fn publish(&self, epoch: u32) -> Result<Publication, Failure> {
         let published = match self.in_store()? {
             Some(output) => output.publish(epoch),
-            None => self.rename_into_place(epoch).map_err(|error| self.failure(&error)),
+            None => self.check_mounted().and_then(|()| {
+                let publication = self.rename_into_place(epoch).map_err(|error| self.failure(&error))?;
+                self.check_mounted().map(|()| publication)
+            }),
         };
         // The commit cannot be undone, so even a refusal is waited out.
         published.map_err(|failure| {
@@ -227,6 +232,9 @@ impl Output {
         if let Some(failure) = error.get_ref().and_then(|cause| cause.downcast_ref::<Failure>()) {
             return failure.clone();
         }
+        if let Err(outage) = self.check_mounted() {
+            return outage;
+        }
         let message = format!("cannot write the output {}: {error}", self.target.display());
         match error.kind() {
             ErrorKind::NotFound => Failure::Permanent(format!("{message}; every node must see the same folder there")),
@@ -242,8 +250,10 @@ impl Output {
         Ok(target?.zip(staging?).map(|(target, staging)| ObjectOutput { target, staging }))
     }
 
-    /// Fails if a symbolic link has appeared in the path since it was admitted, because it could lead anywhere.
-    fn check_no_links(&self) -> Result<(), Failure> {
+    /// Fails if a symbolic link has appeared in the path since it was admitted, because it could lead anywhere, or if a saved
+    /// table's store is away.
+    fn check_place(&self) -> Result<(), Failure> {
+        self.check_mounted()?;
         // A saved table is in the shared store, to which the operator may have given any path.
         if self.part_bytes_max.is_some()
             || allowed::resolve(&self.staging).map_err(|error| self.failure(&error))? == self.staging
@@ -252,6 +262,15 @@ impl Output {
         }
         let target = self.target.display();
         Err(Failure::Permanent(format!("the way to {target} now leads through a link; submit the job again")))
+    }
+
+    /// Fails if this is a saved table, whose shared store is not mounted.
+    fn check_mounted(&self) -> Result<(), Failure> {
+        if self.part_bytes_max.is_some() && self.target.is_absolute() {
+            check_mounted_above(&self.target)
+        } else {
+            Ok(())
+        }
     }
 
     fn parent(&self) -> &Path {

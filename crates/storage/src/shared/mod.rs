@@ -121,13 +121,7 @@ impl SharedStore {
     /// Fails unless the store holds [`SharedStore::write_identity`]'s mark.
     pub async fn check_identity(&self) -> Result<(), Failure> {
         let mark = found(self.objects.head(&path_of(IDENTITY)?).await).map_err(|it| failed("read", IDENTITY, it))?;
-        mark.map(drop).ok_or_else(|| {
-            Failure::Outage(format!(
-                "there is no {}, so this is not the cluster's shared store: check that --store is mounted, and is the \
-                 one that the other nodes use",
-                self.location_of(IDENTITY)
-            ))
-        })
+        mark.map(drop).ok_or_else(|| unmounted(self.location_of(IDENTITY)))
     }
 
     /// An object store cannot be swapped under a running node, so it is spared a request for each write.
@@ -364,4 +358,18 @@ fn failed(verb: &str, key: impl Display, error: impl std::error::Error + 'static
     );
     // A read may fail for ever because of that one object, which is then made again.
     if verb == "read" { Failure::Transient(message) } else { refusal_or_outage(message, &error) }
+}
+
+/// Fails if the store that holds a saved table's folder of `rows`, on a disk, is not mounted. It blocks.
+pub(crate) fn check_mounted_above(rows: &std::path::Path) -> Result<(), Failure> {
+    let saved = rows.ancestors().find(|folder| folder.ends_with(firstlight_model::saved::SAVED));
+    let missing_mark = saved.map(|saved| saved.with_file_name(IDENTITY)).filter(|mark| !mark.exists());
+    missing_mark.map_or(Ok(()), |mark| Err(unmounted(mark.display())))
+}
+
+fn unmounted(mark: impl std::fmt::Display) -> Failure {
+    Failure::Outage(format!(
+        "there is no {mark}, so this is not the cluster's shared store: check that --store is mounted, and is the one \
+         that the other nodes use"
+    ))
 }

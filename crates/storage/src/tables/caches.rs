@@ -84,8 +84,8 @@ impl Table {
     fn column_digests(&self) -> Arc<[u128]> {
         // The whole definition is taken, so that a new reading option cannot be forgotten here.
         let options = format!("{:?}", TableDefinition { path: String::new(), ..self.definition().clone() });
-        // Only a managed file is checked against its checksums.
-        let options = digest((options, self.index.layout.folder.is_managed()));
+        // Only these files are checked against their checksums.
+        let options = digest((options, self.index.layout.folder.is_managed(), self.file_list().is_some()));
         self.schema().fields().iter().map(|field| digest((options, field.name(), field.data_type()))).collect()
     }
 }

@@ -16,9 +16,11 @@ use firstlight_model::{Failure, stored};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::file_list::{CheckedPages, FileList, ListedFile};
 use super::logged::{LogSchema, LoggedFile};
 use super::remote::RemoteFile;
 use crate::objects::{Address, DiskCache, ObjectVersion};
+use crate::shared::check_mounted_above;
 
 /// A file as it was listed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,6 +45,9 @@ pub struct Folder {
     /// The table's columns, if a transaction log sets them.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub(super) log_schema: Option<Arc<LogSchema>>,
+    /// The files and their checksums, if they are a saved table's.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub(super) file_list: Option<Arc<FileList>>,
 }
 
 impl Folder {
@@ -55,6 +60,15 @@ impl Folder {
     /// never reused.
     pub fn is_managed(&self) -> bool {
         self.is_managed
+    }
+
+    /// Whether its files are known by their names, sizes and checksums, so that a copy of one is as good.
+    fn has_checksums(&self) -> bool {
+        self.is_managed || self.file_list.is_some()
+    }
+
+    fn listed(&self, entry: &FileEntry) -> Option<&Arc<ListedFile>> {
+        self.file_list.as_ref().map(|list| &list.files[&entry.path])
     }
 
     /// Hashes the metadata that reveals a change to a file.
@@ -96,21 +110,30 @@ impl Folder {
     pub fn open_cached(&self, entry: &FileEntry, cache: Option<&Arc<DiskCache>>) -> Result<OpenFile, Failure> {
         let path = self.path_of(entry);
         let FileEntry { size_bytes, fingerprint, .. } = *entry;
-        let is_immutable = self.is_managed || entry.logged.is_some();
+        let is_immutable = self.has_checksums() || entry.logged.is_some();
         let identity = FileIdentity { path, size_bytes, fingerprint };
+        // The upper half is a stamp of HDFS, which a copy does not keep.
+        let fingerprint = if self.has_checksums() { (fingerprint as u64).into() } else { fingerprint };
         let source = match Address::parse(&identity.path.to_string_lossy())? {
             Some(address) => FileSource::Store(RemoteFile::new(
                 ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned()).immutable(is_immutable),
                 size_bytes,
+                self.listed(entry).map_or(1, |listed| listed.page_bytes),
             )),
             None => FileSource::Disk(self.open_local(&identity)?.into(), self.clone()),
         };
-        Ok(self.file_from(source, identity))
+        Ok(self.file_from(entry, source, identity))
     }
 
     fn open_local(&self, listed: &FileIdentity) -> Result<File, Failure> {
-        let file = crate::secrets::open(&listed.path).map_err(|error| match error.kind() {
-            ErrorKind::NotFound if self.is_managed => missing(&listed.path, &error),
+        let mut opened = crate::secrets::open(&listed.path);
+        if opened.is_err() && self.file_list.is_some() {
+            // The store may also have come back just now.
+            check_mounted_above(&self.path)?;
+            opened = crate::secrets::open(&listed.path);
+        }
+        let file = opened.map_err(|error| match error.kind() {
+            ErrorKind::NotFound if self.has_checksums() => missing(&listed.path, &error),
             _ => unreadable(&listed.path, &error),
         })?;
         self.compare(listed, &file.metadata().map_err(|error| unreadable(&listed.path, &error))?)?;
@@ -124,17 +147,18 @@ impl Folder {
         let now = path.metadata().ok()?;
         let identity = FileIdentity { path, size_bytes: entry.size_bytes, fingerprint: entry.fingerprint };
         self.compare(&identity, &now).ok()?;
-        Some(self.file_from(FileSource::Disk(OnceLock::new(), self.clone()), identity))
+        Some(self.file_from(entry, FileSource::Disk(OnceLock::new(), self.clone()), identity))
     }
 
-    fn file_from(&self, source: FileSource, identity: FileIdentity) -> OpenFile {
-        let (is_managed, log_schema) = (self.is_managed, self.log_schema.clone());
-        OpenFile(Arc::new(Opened { source, identity, is_managed, log_schema, read_failure: OnceLock::new() }))
+    fn file_from(&self, entry: &FileEntry, source: FileSource, identity: FileIdentity) -> OpenFile {
+        let (has_checksums, log_schema) = (self.has_checksums(), self.log_schema.clone());
+        let pages = self.listed(entry).cloned().map(CheckedPages::new);
+        OpenFile(Arc::new(Opened { source, identity, has_checksums, pages, log_schema, read_failure: OnceLock::new() }))
     }
 
     /// Fails unless a file that is `now` like this is the one that was `listed`.
     fn compare(&self, listed: &FileIdentity, now: &Metadata) -> Result<(), Failure> {
-        match (now.len() == listed.size_bytes, self.is_managed) {
+        match (now.len() == listed.size_bytes, self.has_checksums()) {
             (true, true) => Ok(()),
             (true, false) if self.log_schema.is_some() || self.fingerprint_of(now) == listed.fingerprint => Ok(()),
             (false, true) => Err(damaged(&listed.path, "its size has changed")),
@@ -158,7 +182,9 @@ pub struct OpenFile(Arc<Opened>);
 struct Opened {
     source: FileSource,
     identity: FileIdentity,
-    is_managed: bool,
+    has_checksums: bool,
+    /// Checks every read of a saved table's file.
+    pages: Option<CheckedPages>,
     log_schema: Option<Arc<LogSchema>>,
     /// The first read error. Decoders flatten I/O errors into their own messages, so [`OpenFile::failure`] finds the
     /// cause here.
@@ -208,11 +234,26 @@ impl OpenFile {
         if start.saturating_add(length as u64) > self.size_bytes() {
             return Err(io::Error::other("it points past its own end"));
         }
+        let wanted = start..start + length as u64;
+        match &self.0.pages {
+            Some(pages) => Ok(self.read_checked(pages, wanted)?.slice(..length)),
+            None => self.read_unchecked(wanted),
+        }
+    }
+
+    /// Reads at least `wanted`.
+    fn read_checked(&self, pages: &CheckedPages, wanted: Range<u64>) -> io::Result<Bytes> {
+        let mismatch = || self.0.remember(damaged(&self.identity().path, "it does not match its checksums"));
+        pages.read(wanted, |pages| self.read_unchecked(pages))?.ok_or_else(mismatch)
+    }
+
+    fn read_unchecked(&self, mut wanted: Range<u64>) -> io::Result<Bytes> {
+        let length = (wanted.end - wanted.start) as usize;
         if let Some(remote) = self.remote() {
-            return Ok(remote.read(start..start + length as u64).map_err(|it| self.0.remember(it))?.slice(..length));
+            return Ok(remote.read(wanted).map_err(|it| self.0.remember(it))?.slice(..length));
         }
         let mut bytes = vec![0; length];
-        self.stream(start..self.size_bytes()).read_exact(&mut bytes)?;
+        UncheckedStream { file: self, range: &mut wanted }.read_exact(&mut bytes)?;
         Ok(bytes.into())
     }
 
@@ -226,7 +267,7 @@ impl OpenFile {
     pub fn failure(&self, symptom: impl Display) -> Failure {
         let cause = self.check_unchanged().err().or_else(|| self.0.read_failure.get().cloned());
         cause.unwrap_or_else(|| {
-            if self.0.is_managed {
+            if self.0.has_checksums {
                 return damaged(&self.identity().path, symptom);
             }
             let path = self.path();
@@ -248,6 +289,26 @@ pub struct FileStream {
 }
 
 impl Read for FileStream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let FileStream { file, range } = self;
+        let Some(pages) = &file.0.pages else { return UncheckedStream { file, range }.read(buffer) };
+        let length = range.end.min(file.size_bytes()).saturating_sub(range.start).min(buffer.len() as u64) as usize;
+        if length == 0 {
+            return Ok(0);
+        }
+        let read = (&file.read_checked(pages, range.start..range.start + 1)?[..]).read(&mut buffer[..length])?;
+        range.start += read as u64;
+        Ok(read)
+    }
+}
+
+/// A reader of the bytes as they are stored.
+struct UncheckedStream<'a> {
+    file: &'a OpenFile,
+    range: &'a mut Range<u64>,
+}
+
+impl Read for UncheckedStream<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let opened = &self.file.0;
         let length = self.range.end.saturating_sub(self.range.start).min(buffer.len() as u64) as usize;

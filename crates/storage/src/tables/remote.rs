@@ -10,6 +10,7 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 use parking_lot::Mutex;
 
+use super::file_list::whole_pages;
 use crate::objects::ObjectVersion;
 
 /// A tail of this size holds most Parquet footers, and all of a very small file.
@@ -21,6 +22,8 @@ const WINDOW_BYTES: Range<u64> = 64 << 10..8 << 20;
 pub struct RemoteFile {
     pub version: ObjectVersion,
     size_bytes: u64,
+    /// A file that has a checksum for each page is read in whole pages. For any other, this is one.
+    page_bytes: u64,
     held: Mutex<Buffers>,
 }
 
@@ -39,12 +42,12 @@ struct BufferedRange {
 }
 
 impl RemoteFile {
-    pub fn new(version: ObjectVersion, size_bytes: u64) -> RemoteFile {
-        RemoteFile { version, size_bytes, held: Mutex::default() }
+    pub fn new(version: ObjectVersion, size_bytes: u64, page_bytes: u64) -> RemoteFile {
+        RemoteFile { version, size_bytes, page_bytes, held: Mutex::default() }
     }
 
     pub fn tail(&self) -> Range<u64> {
-        self.size_bytes.saturating_sub(TAIL_BYTES)..self.size_bytes
+        whole_pages(&(self.size_bytes.saturating_sub(TAIL_BYTES)..self.size_bytes), self.page_bytes, self.size_bytes)
     }
 
     /// The extents to fetch for `ranges`, in order. Ranges beyond the end of a corrupt file are dropped: its decoder
@@ -52,6 +55,7 @@ impl RemoteFile {
     pub fn extents(&self, mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
         let tail = self.tail();
         ranges.retain(|range| !range.is_empty() && range.end <= self.size_bytes);
+        ranges.iter_mut().for_each(|range| *range = whole_pages(range, self.page_bytes, self.size_bytes));
         // The tail has already been fetched for the footer, so asking for the same range hits the cache.
         ranges.iter_mut().filter(|range| range.start >= tail.start).for_each(|range| *range = tail.clone());
         ranges.sort_unstable_by_key(|range| (range.start, range.end));

@@ -139,6 +139,7 @@ impl Table {
             sample: None,
             source: None,
             saved: None,
+            id: None,
         }
     }
 

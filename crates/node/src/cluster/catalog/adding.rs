@@ -79,7 +79,8 @@ impl Catalog {
             Ok((snapshot, key))
         };
         let (snapshot, sample_key) = run_blocking(index).await?;
-        let source = SourceRecord { options: following, ..SourceRecord::default() }.with_snapshot(&snapshot, began);
+        let source = SourceRecord { options: following, id: rand::random(), ..SourceRecord::default() }
+            .with_snapshot(&snapshot, began);
         let table = self.store_index(snapshot.table).await?;
 
         // The last writer wins. The store has only compare-and-swap, so a conflict is retried.
@@ -108,16 +109,20 @@ impl Catalog {
         }
     }
 
-    /// Deletes a table's entry, and says whether it had one. Garbage collection deletes its index and its sample.
-    pub(crate) async fn remove(&self, name: &str) -> Result<bool, Failure> {
+    /// Deletes a table's entry, unless it has another `id` than the one given, and says whether it did. Garbage collection
+    /// deletes its index and its sample.
+    pub(crate) async fn remove(&self, name: &str, id: Option<u64>) -> Result<bool, Failure> {
         let name = normalised_name(name)?;
         let key = format!("{PREFIX}{name}");
         while let Some(stored) = self.meta.get(&key).await? {
+            if id.is_some_and(|id| id != CatalogEntry::id_in(&stored.value)) {
+                return Ok(false);
+            }
             if self.meta.delete_if(&key, stored.version).await? {
                 return Ok(true);
             }
         }
-        match self.of_stream(&name).await? {
+        match self.of_stream(&name).await?.filter(|_| id.is_none()) {
             Some(_) => Err(Failure::Permanent(format!("{name} is a stream's table: use `firstlight stream drop`"))),
             None => Ok(false),
         }

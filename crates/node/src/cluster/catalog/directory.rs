@@ -6,13 +6,16 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use bytesize::ByteSize;
 use chrono::{DateTime, Utc};
-use firstlight_model::JobId;
-use firstlight_model::saved::{Edit, IfTaken, RelationKind, SavedId, Session};
+use firstlight_model::saved::{Edit, Found, IfTaken, RelationKind, SavedId, Session};
+use firstlight_model::{JobId, stored};
 use serde::{Deserialize, Serialize};
 
 /// An entry takes 150 bytes at most, and the metadata store's values must stay below 1 MiB.
 const RELATIONS_MAX: usize = 5_000;
 const USER_RELATIONS_MAX: usize = 1_000;
+
+/// A repeat of an upload that is older than so many is not recognised, but is still refused if it names what it replaces.
+const UPLOADS_KEPT: usize = 512;
 
 /// The outcome of a change: nothing, or why it was refused.
 pub(crate) type Verdict = Result<(), String>;
@@ -40,6 +43,9 @@ pub(crate) struct Outcome {
     /// That of the job's plan.
     pub(crate) nonce: u64,
     pub(crate) verdict: Verdict,
+    /// Whether it was an `IF NOT EXISTS` that found its name taken.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub(crate) has_yielded: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,6 +56,9 @@ pub(crate) struct Directory {
     /// The latest jobs' changes, the oldest first. One stays at least until the end of its job is recorded, so that no
     /// node makes it again.
     pub(crate) outcomes: VecDeque<Outcome>,
+    /// The digests of the latest uploads that had idempotency keys, each with the table that it made.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    uploads: VecDeque<(u64, SavedId)>,
 }
 
 impl Directory {
@@ -64,6 +73,21 @@ impl Directory {
     pub(crate) fn temporary(&self, session: &Session, name: &str) -> Result<Option<&Saved>, String> {
         let found = session.temporary(name).map(|id| self.drafts.get(&id).map(|(saved, _)| saved));
         found.map(|saved| saved.ok_or_else(|| format!("The temporary {name} has expired; create it again"))).transpose()
+    }
+
+    /// What has this name.
+    pub(crate) fn found(&self, name: &str) -> Found {
+        self.named.get(name).map_or(Found::Nothing, |saved| Found::Relation(saved.id))
+    }
+
+    /// The table that an earlier attempt at the upload with this digest has made.
+    pub(crate) fn uploaded_by(&self, request: u64) -> Option<SavedId> {
+        self.uploads.iter().find(|(digest, _)| *digest == request).map(|&(_, id)| id)
+    }
+
+    pub(crate) fn note_upload(&mut self, request: u64, id: SavedId) {
+        self.uploads.push_front((request, id));
+        self.uploads.truncate(UPLOADS_KEPT);
     }
 
     /// Adds a draft, if any, and makes the edits, or else changes nothing. Only a new draft is held to the quota.
@@ -96,23 +120,33 @@ impl Directory {
 
     fn edit(&mut self, editor: Editor, edit: &Edit) -> Verdict {
         match edit {
-            Edit::Name { name, id, if_taken } => {
+            Edit::Name { name, id, if_taken, found } => {
                 let expired = || format!("The new {name} has expired, since its transaction was open for too long");
                 let (draft, _) = self.drafts.remove(id).ok_or_else(expired)?;
                 match (self.named.get(name), if_taken) {
                     (Some(_), IfTaken::Keep) => return Ok(()),
                     (Some(former), IfTaken::Refuse) => return Err(already_exists(name, former)),
-                    (Some(former), IfTaken::Replace) => former.check_change(editor, name, Some(draft.kind))?,
+                    (former, IfTaken::Replace) => {
+                        former.map_or(Ok(()), |former| former.check_change(editor, name, Some(draft.kind)))?;
+                        self.check_unchanged(name, *found)?;
+                    }
                     (None, _) => {}
                 }
                 self.named.insert(name.clone(), draft);
             }
-            Edit::Drop { name, kind, may_be_missing } => match self.named.remove(name) {
-                Some(former) => former.check_change(editor, name, Some(*kind))?,
-                None if *may_be_missing => {}
-                None => return Err(missing(name)),
-            },
-            Edit::Rename { name, new_name } => {
+            Edit::Drop { name, kind, may_be_missing, found } => {
+                // If another statement has only dropped it first, this one fares as if it had come later.
+                if self.named.contains_key(name) || self.relations().any(|it| Found::Relation(it.id) == *found) {
+                    self.check_unchanged(name, *found)?;
+                }
+                match self.named.remove(name) {
+                    Some(former) => former.check_change(editor, name, Some(*kind))?,
+                    None if *may_be_missing => {}
+                    None => return Err(missing(name)),
+                }
+            }
+            Edit::Rename { name, new_name, found } => {
+                self.check_unchanged(name, *found)?;
                 let saved = self.named.remove(name).ok_or_else(|| missing(name))?;
                 saved.check_change(editor, name, None)?;
                 if let Some(former) = self.named.insert(new_name.clone(), saved) {
@@ -122,6 +156,15 @@ impl Directory {
             Edit::Discard(id) => drop(self.drafts.remove(id)),
         }
         Ok(())
+    }
+
+    fn check_unchanged(&self, name: &str, found: Found) -> Verdict {
+        if found.admits(self.found(name)) {
+            return Ok(());
+        }
+        Err(format!(
+            "Another session has changed {name} meanwhile, so nothing was changed; try again if you still mean to"
+        ))
     }
 
     fn check_quota(&self, user: &str, quota: u64) -> Verdict {
@@ -174,7 +217,12 @@ mod tests {
 
     fn create(directory: &mut Directory, name: &str, id: u64, bytes: u64, if_taken: IfTaken) -> Verdict {
         let draft = Saved { id: SavedId(id), kind: RelationKind::Table, owner: ANA.user.to_owned(), bytes };
-        directory.change(ANA, Some(draft), &[Edit::Name { name: name.to_owned(), id: SavedId(id), if_taken }], 100)
+        directory.change(
+            ANA,
+            Some(draft),
+            &[Edit::Name { name: name.to_owned(), id: SavedId(id), if_taken, found: directory.found(name) }],
+            100,
+        )
     }
 
     #[test]
@@ -184,7 +232,12 @@ mod tests {
         assert_eq!(create(&mut directory, "b", 2, 60, IfTaken::Refuse), Err(over_quota("ana", 100)));
         assert_eq!(create(&mut directory, "a", 3, 90, IfTaken::Replace), Ok(()));
 
-        let drop = |name: &str| Edit::Drop { name: name.to_owned(), kind: RelationKind::Table, may_be_missing: false };
+        let drop = |name: &str| Edit::Drop {
+            name: name.to_owned(),
+            kind: RelationKind::Table,
+            may_be_missing: false,
+            found: Found::Unknown,
+        };
         assert_eq!(directory.change(ANA, None, &[drop("a"), drop("b")], 100), Err(missing("b")));
         assert_eq!(Vec::from_iter(directory.relations().map(|saved| saved.id)), [SavedId(3)]);
     }

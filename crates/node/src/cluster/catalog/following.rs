@@ -10,17 +10,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
+use firstlight_model::stored::decode;
 use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_storage::meta::Put;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::tables::{SnapshotSource, SourceState, Table};
+use futures::{FutureExt, StreamExt, stream};
 use quick_cache::sync::Cache;
 use tokio::time::{sleep, timeout};
 
+use super::names::saved_id_in;
 use super::sample_record::SampleRecord;
 use super::single_flight::SingleFlight;
 use super::source_record::SourceRecord;
-use super::{Catalog, CatalogEntry, normalised_name, run_blocking};
+use super::{Catalog, CatalogEntry, PREFIX, normalised_name, run_blocking};
 
 /// How long a submit waits for an object store to list a small table.
 const POLL_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -33,6 +36,7 @@ const WAIT_POLL_MIN: Duration = Duration::from_millis(20);
 const WAIT_POLL_MAX: Duration = Duration::from_millis(500);
 
 const REMEMBERED_POLLS: usize = 1024;
+const POLLS_AT_ONCE: usize = 32;
 
 /// This node's checks.
 pub(super) struct Checks {
@@ -86,6 +90,19 @@ impl Catalog {
         entry.map_or(Ok(()), |entry| entry.source.refuse_if_stuck(&name))
     }
 
+    /// Has each table that every query checks take in what its source has now, as far as that can be done promptly.
+    pub(crate) async fn check_small_tables(self: &Arc<Self>) -> Result<(), Failure> {
+        let listing = self.meta.list(PREFIX).await?;
+        let entries = listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok());
+        // A table's own queries report its failures.
+        let check = |entry: CatalogEntry| {
+            async move { drop(self.check(&entry.summary.name, &entry, Patience::Brief).await) }.boxed()
+        };
+        let checks = Vec::from_iter(entries.filter(|entry| entry.source.is_polled).map(check));
+        _ = timeout(POLL_WAIT_MAX, stream::iter(checks).buffer_unordered(POLLS_AT_ONCE).collect::<()>().boxed()).await;
+        Ok(())
+    }
+
     /// Checks the tables of a job that has met this `failure`, if a change to their files could have caused it.
     pub(crate) async fn succession(self: &Arc<Self>, failure: &Failure, pins: Vec<PinnedTable>) -> Succession {
         let mut succession = Succession::Unchanged;
@@ -119,6 +136,10 @@ impl Catalog {
         entry: &CatalogEntry,
         patience: Patience,
     ) -> Result<Checked, Failure> {
+        // A saved table does not follow its folder.
+        if saved_id_in(name).is_some() {
+            return Ok(Checked::Entry(Box::new(entry.clone())));
+        }
         let (began, table) = (Utc::now(), self.files_of(name, entry.version).await?);
         let (source, path) = (table.source()?, &table.definition().path);
         let checked = if entry.source.is_polled {

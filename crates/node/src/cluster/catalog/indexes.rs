@@ -10,6 +10,7 @@ use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::streams::TableSnapshot;
 use firstlight_storage::tables::{IndexRoot, Part, Table};
+use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::caches::IndexKey;
@@ -89,24 +90,39 @@ impl Catalog {
     }
 
     /// The same, given the `stored` parts of a version that stays pinned until this one is.
-    pub(super) async fn store_successor(&self, mut table: Table, stored: &[Arc<Part>]) -> Result<Arc<Table>, Failure> {
+    pub(super) async fn store_successor(&self, table: Table, stored: &[Arc<Part>]) -> Result<Arc<Table>, Failure> {
+        let table = self.write_index(table, stored).await?;
+        self.indexes.get_or_insert_async(&(table.version(), Vec::new()), async { Ok(self.attach_caches(table)) }).await
+    }
+
+    async fn write_index(&self, mut table: Table, stored: &[Arc<Part>]) -> Result<Table, Failure> {
         let (root, parts) = table.to_parts();
         if !parts.is_empty() {
             Box::pin(self.index_parts.store(parts, stored)).await?;
             table = Table::from_parts(IndexRoot::from_bytes(&root)?, parts.to_vec())?;
         }
-        self.relay.put(&index_name(table.version()), root).await?;
-        self.indexes.get_or_insert_async(&(table.version(), Vec::new()), async { Ok(self.attach_caches(table)) }).await
+        self.relay.put(&index_name(table.version()), root).await.map(|()| table)
     }
 
+    /// Reads an index from the store. A saved table's is made again if it is lost.
     async fn load_index(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
+        match self.read_index(name, version).boxed().await {
+            Err(lost @ Failure::Permanent(_)) => {
+                let table = self.recompute_index(name, version).boxed().await?.ok_or(lost)?;
+                Ok(self.attach_caches(self.write_index(table, &[]).boxed().await?))
+            }
+            read => read,
+        }
+    }
+
+    pub(super) async fn read_index(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
         let bytes = read_index_blob(&self.relay, name, &index_name(version)).await?;
         if let Some(recipe) = TableSnapshot::from_bytes(&bytes)? {
             return Ok(self.attach_caches(self.streams.table(&recipe).await?));
         }
         let root = run_blocking(move || IndexRoot::from_bytes(&bytes)).await?;
         let parts = Box::pin(self.index_parts.load(name, root.missing_parts())).await?;
-        let table = run_blocking(move || Table::from_parts(root, parts)).await?;
+        let table = run_blocking(move || Table::from_parts(root, parts)).await?.saved_in(&self.store);
         Ok(self.attach_caches(self.store.folder().into_iter().fold(table, Table::following_move_to)))
     }
 

@@ -8,6 +8,7 @@
 //! | `adding`, `continuation` | adds and drops tables |
 //! | `lookup` | gives a new job its tables, and says how current they are |
 //! | `saved`, `directory`, `dropped` | stores the views and tables that users save, with their names and owners |
+//! | `saved_files` | seals and indexes the files of saved tables |
 //! | `following`, `source_record` | compares a table with its source, and publishes new versions |
 //! | `periodic_checks` | has one node do that for every table |
 //! | `indexes`, `index_parts`, `index_relay`, `caches`, `preload`, `superseded` | stores, loads and caches versions |
@@ -32,6 +33,7 @@ mod preload;
 mod sample_record;
 mod samples;
 mod saved;
+mod saved_files;
 mod single_flight;
 mod source_record;
 mod stream_extras;
@@ -72,6 +74,7 @@ pub(crate) use self::sample_record::BuildStatus;
 use self::sample_record::SampleRecord;
 pub(crate) use self::samples::{BuildInput, SAMPLES, SampleChange, SampledTable, sample_folder};
 pub(crate) use self::saved::{Resolved, refuse_temporary_reads};
+use self::single_flight::SingleFlight;
 use self::source_record::SourceRecord;
 
 const PREFIX: &str = "tables/";
@@ -103,9 +106,14 @@ impl CatalogEntry {
         }
     }
 
+    /// The id in a stored entry. One that cannot be decoded must still be dropped.
+    fn id_in(stored: &[u8]) -> u64 {
+        decode::<CatalogEntry>(stored).map_or(0, |entry| entry.source.id)
+    }
+
     fn into_summary(self) -> TableSummary {
-        let sample = self.sample_summary();
-        TableSummary { sample, source: Some(self.source.into_summary(self.version)), ..self.summary }
+        let (sample, id) = (self.sample_summary(), Some(format!("{:016x}", self.source.id)));
+        TableSummary { sample, id, source: Some(self.source.into_summary(self.version)), ..self.summary }
     }
 }
 
@@ -130,6 +138,8 @@ pub(crate) struct Catalog {
     /// By name, the streams' tables that have been queried lately.
     queried_streams: Mutex<HashMap<String, superseded::QueriedStream>>,
     checks: Checks,
+    /// The saved tables that this node is sealing or indexing.
+    sealings: SingleFlight<Option<CatalogEntry>>,
     views: Cache<SavedId, Arc<View>>,
     /// What one user's saved tables may take.
     pub(crate) saved_bytes_max: u64,
@@ -162,6 +172,7 @@ impl Catalog {
             decoded: Arc::new(decoded.backed_by(cache.clone(), super::versions::BUILD)),
             queried_streams: Mutex::default(),
             checks: Checks::default(),
+            sealings: SingleFlight::default(),
             views: Cache::new(CACHED_VIEWS),
             saved_bytes_max,
             cache,
@@ -204,6 +215,17 @@ impl Catalog {
         }
         let Some(saved) = self.directory().await?.1.named.remove(&name) else { return Ok(None) };
         self.saved_summary(&name, &saved).await
+    }
+
+    /// The id of the saved relation or added table of this name. Unlike a summary, it needs only the metadata store.
+    pub(crate) async fn id_of(&self, name: &str) -> Result<Option<u64>, Failure> {
+        let name = normalised_name(name)?;
+        match self.directory().await?.1.named.get(&name) {
+            Some(saved) => Ok(Some(saved.id.0)),
+            None => {
+                Ok(self.meta.get(&format!("{PREFIX}{name}")).await?.map(|stored| CatalogEntry::id_in(&stored.value)))
+            }
+        }
     }
 
     /// If this is a stream's table, has its sample extended to the records that have been acknowledged so far. An added

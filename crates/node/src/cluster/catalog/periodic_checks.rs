@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
+use super::names::saved_id_in;
 use super::source_record::SourceRecord;
 use super::{Catalog, CatalogEntry, PREFIX};
 use crate::cluster::membership::Membership;
@@ -49,6 +50,7 @@ impl Catalog {
                     // An entry that cannot be read fails its own table's queries.
                     let entries = listing.values().flat_map(|entry| decode::<CatalogEntry>(&entry.value));
                     sources = entries.map(|entry| (entry.summary.name, entry.source)).collect();
+                    sources.retain(|name, _| saved_id_in(name).is_none());
                     latest.retain(|name, check| sources.contains_key(name) || matches!(check, LatestCheck::Running));
                 }
                 Some((name, outcome)) = running.next() => {

@@ -1,37 +1,30 @@
 //! Stores the views and tables that users save, and looks them up.
 //!
-//! A relation's contents are in the shared store, below `saved/ID`. A table is also an added table, under a private name
-//! made from its id, and so has an index and a sample like any other. The [`Directory`] gives ids their users' names.
+//! A relation's contents are in the shared store, below `saved/ID`. A table also has an entry, under a private name
+//! made from its id, and so has an index and a sample like an added one. The [`Directory`] gives ids their users' names.
 //!
 //! Invariant: a relation's contents are stored before the directory has its id, and never change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use firstlight_model::api::{Column, Continuation, FollowOptions, NewTable, TableDefinition, TableSummary};
-use firstlight_model::saved::{RelationKind, SavedId, SavedSummary, Session, View};
+use firstlight_model::api::{Column, Continuation, TableSummary};
+use firstlight_model::saved::{RelationKind, SAVED, SavedId, SavedSummary, Session, View};
 use firstlight_model::stored::{decode, encode};
 use firstlight_model::{Failure, TableVersion};
 use firstlight_storage::meta::{Put, Version};
-use firstlight_storage::tables::Table;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::directory::{Directory, Saved};
 use super::lookup::LatestTables;
 use super::names::{private_name, saved_id_in};
-use super::{AddAttempt, Catalog, PREFIX};
+use super::{Catalog, PREFIX};
 
-/// Where saved relations are in the shared store.
-const SAVED: &str = "saved";
 const DIRECTORY_KEY: &str = "saved/directory";
 
 /// A query may read this many views, directly or through others.
 const VIEWS_MAX: usize = 200;
 const READS_AT_ONCE: usize = 16;
-
-/// A saved table's files never change, so only queries check them, as they do any small table's.
-const CHECK_EVERY: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 /// What the names in a query stand for.
 pub(crate) struct Resolved {
@@ -99,19 +92,9 @@ impl Catalog {
         Ok(Resolved { latest, views: in_order_of_use(views)?, names: seen.into_iter().collect() })
     }
 
-    /// A saved table, which is indexed again if the store has been moved.
     async fn saved_table(self: &Arc<Self>, id: SavedId) -> Result<LatestTables, Failure> {
-        let Some(entry) = self.entry(&private_name(id)).await? else { return Ok(LatestTables::default()) };
-        if entry.summary.path != self.saved_folder(id) {
-            Box::pin(self.index_saved(id, entry.source.definition.unwrap_or_default())).await?;
-        }
+        self.open_saved(id).boxed().await?;
         self.latest(vec![private_name(id)]).await
-    }
-
-    /// The name under which the table that users call `name` is an added one.
-    pub(crate) async fn added_name(&self, name: &str) -> Result<String, Failure> {
-        let saved = self.directory().await?.1.named.remove(&name.to_lowercase());
-        Ok(saved.map_or_else(|| name.to_owned(), |saved| private_name(saved.id)))
     }
 
     pub(crate) async fn view(&self, id: SavedId) -> Result<Arc<View>, Failure> {
@@ -126,42 +109,13 @@ impl Catalog {
         self.store.put(&view_key(id), encode(view)).await
     }
 
-    /// The folder of a saved table's files, as a table's path or a job's output names it.
-    pub(crate) fn saved_folder(&self, id: SavedId) -> String {
-        self.store.location_of(&format!("{SAVED}/{id}/rows"))
-    }
-
-    pub(crate) async fn store_saved_file(&self, id: SavedId, name: &str, bytes: Vec<u8>) -> Result<(), Failure> {
-        self.store.put_file(&format!("{SAVED}/{id}/rows/{name}"), bytes.into()).await
-    }
-
-    /// Indexes the files of a saved table, unless that has been done. `reading` says how to read them.
-    pub(crate) async fn index_saved(&self, id: SavedId, reading: TableDefinition) -> Result<TableSummary, Failure> {
-        let path = self.saved_folder(id);
-        if let Some(entry) = self.entry(&private_name(id)).await?.filter(|entry| entry.summary.path == path) {
-            return Ok(entry.into_summary());
-        }
-        let definition = TableDefinition { path, ..reading };
-        let following = FollowOptions { check_every: Some(CHECK_EVERY), ..FollowOptions::default() };
-        // A reset counts every file, even one that looks like a compaction of the others.
-        let table = NewTable { definition, following, reset: true, ..NewTable::default() };
-        self.add(&private_name(id), table, &AddAttempt { id: None, replaces: Vec::new() }, || async { Ok(()) }).await
-    }
-
-    /// A saved table that has been indexed, without its sample.
-    pub(crate) async fn saved_files(&self, id: SavedId) -> Result<Arc<Table>, Failure> {
-        let name = private_name(id);
-        let collected = || Failure::Permanent("the table took too long to save; try again".to_owned());
-        self.files_of(&name, self.entry(&name).await?.ok_or_else(collected)?.version).await
-    }
-
     /// What a listing says of a saved relation. `None` if it has just been deleted.
     pub(crate) async fn saved_summary(&self, name: &str, saved: &Saved) -> Result<Option<TableSummary>, Failure> {
-        let (name, owner) = (name.to_owned(), saved.owner.clone());
+        let (name, owner, id) = (name.to_owned(), saved.owner.clone(), Some(saved.id.to_string()));
         if saved.kind == RelationKind::Table {
             let summary = self.entry(&private_name(saved.id)).await?.map(|entry| entry.into_summary());
-            let saved = Some(SavedSummary { owner, view: None });
-            return Ok(summary.map(|summary| TableSummary { name, source: None, saved, ..summary }));
+            let (path, saved) = (self.saved_folder(saved.id), Some(SavedSummary { owner, view: None }));
+            return Ok(summary.map(|summary| TableSummary { name, id, path, source: None, saved, ..summary }));
         }
         // A view that is lost must still be listed, so that it can be found and dropped.
         let view = match self.view(saved.id).await {
@@ -171,7 +125,7 @@ impl Catalog {
         let (sql, columns) = view.map(|view| (view.sql.clone(), view.columns.clone())).unwrap_or_default();
         let columns = columns.into_iter().map(|(name, sql_type)| Column { name, sql_type }).collect();
         let saved = Some(SavedSummary { owner, view: Some(sql) });
-        Ok(Some(TableSummary { name, format: "view".to_owned(), columns, saved, ..TableSummary::default() }))
+        Ok(Some(TableSummary { name, id, format: "view".to_owned(), columns, saved, ..TableSummary::default() }))
     }
 
     /// The summaries of these relations.
@@ -193,13 +147,6 @@ impl Catalog {
             }
         }
         Ok(stored)
-    }
-
-    /// Deletes all that is stored for an id which the directory will never have again.
-    pub(crate) async fn delete_saved(&self, id: SavedId) -> Result<(), Failure> {
-        self.remove(&private_name(id)).await?;
-        self.store.delete_prefix(&format!("{SAVED}/{id}")).await?;
-        self.forget_dropped(id).await
     }
 }
 

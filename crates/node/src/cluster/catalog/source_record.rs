@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::api::{FollowOptions, SourceSummary, TableDefinition};
-use firstlight_model::{Failure, TableVersion};
-use firstlight_storage::tables::{Occasion, Snapshot, SourceState};
+use firstlight_model::{Failure, TableVersion, stored};
+use firstlight_storage::tables::{Occasion, Snapshot, SourceState, Table};
 use serde::{Deserialize, Serialize};
 
 /// Once a periodic check is this late, as after an outage, queries no longer make do with the last one.
@@ -34,9 +34,26 @@ pub(super) struct SourceRecord {
     /// How many checks have been asked for out of turn, and how many of those the latest check began after.
     pub(super) checks_wanted: u64,
     pub(super) checks_done: u64,
+    /// Drawn anew whenever a table is added, so that a late drop can tell it from the one that it was meant for.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub(super) id: u64,
+    /// For a saved table that has been sealed, the digest of its list of files.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub(super) files_digest: Option<u128>,
 }
 
 impl SourceRecord {
+    /// The record of a sealed table, which is always current.
+    pub(super) fn of_saved(table: &Table) -> SourceRecord {
+        SourceRecord {
+            definition: Some(table.definition().clone()),
+            is_polled: true,
+            warnings: table.assumptions(),
+            files_digest: table.file_list().map(|list| list.digest()),
+            ..SourceRecord::default()
+        }
+    }
+
     /// The record after a check that `began` then, and made this snapshot.
     pub(super) fn with_snapshot(self, snapshot: &Snapshot, began: DateTime<Utc>) -> SourceRecord {
         let Snapshot { table, commit, state, is_cheap_to_poll, warnings } = snapshot;

@@ -11,7 +11,10 @@ impl Catalog {
     /// such a version has none.
     pub(crate) async fn add_unknown_keys(&self, tables: &mut Tables) -> Result<(), Failure> {
         for (name, table) in tables {
-            if let Some((stream, StreamTable::Records)) = self.of_stream(name).await? {
+            // A temporary table may hide the stream.
+            if table.file_list().is_none()
+                && let Some((stream, StreamTable::Records)) = self.of_stream(name).await?
+            {
                 *table =
                     self.store_index(self.streams.table(&stream.snapshot_with_unknown_keys().await?).await?).await?;
             }

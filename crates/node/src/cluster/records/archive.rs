@@ -83,7 +83,7 @@ impl JobRecords {
         // The plan is replaced first, so in this order a whole plan never comes with an emptied state.
         let Some(job_state) = self.meta.get(&format!("job_states/{job}")).await? else { return Ok(None) };
         let Some(plan) = self.meta.get(&format!("plans/{job}")).await? else { return Ok(None) };
-        Ok(Some(JobEntries { record: PlanRecord::decode(&plan.value)?.0, job, plan, job_state }))
+        Ok(Some(JobEntries { record: PlanRecord::decode(&plan.value, &self.store)?.0, job, plan, job_state }))
     }
 
     /// The first step: copies a job's records to the shared store.

@@ -45,7 +45,7 @@ impl JobRecords {
     pub(crate) async fn plans_starting_with(&self, digit: u8) -> Result<BTreeMap<JobId, Stored<PlanRecord>>, Failure> {
         let listing = self.meta.list_in_pages(&format!("plans/{digit:x}")).await?;
         let read = |(key, entry): (&String, &Entry)| {
-            let (value, _) = PlanRecord::decode(&entry.value).ok()?;
+            let (value, _) = PlanRecord::decode(&entry.value, &self.store).ok()?;
             Some((key.rsplit('/').next()?.parse().ok()?, Stored { value, version: entry.version }))
         };
         let unreadable = || Failure::Transient(format!("a plan below plans/{digit:x} cannot be read"));
@@ -56,7 +56,7 @@ impl JobRecords {
     pub(crate) async fn collect(&self, job: JobId, ended: Version) -> Result<bool, Failure> {
         // The tombstone comes first: from then on no client finds the job, so none sees it half deleted.
         if let Some(plan) = self.meta.get(&format!("plans/{job}")).await?
-            && !matches!(PlanRecord::decode(&plan.value)?.0, PlanRecord::Tombstone(_))
+            && !matches!(PlanRecord::decode(&plan.value, &self.store)?.0, PlanRecord::Tombstone(_))
         {
             let has_ended = self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some());
             if !has_ended || self.store_tombstone(job, Some(plan.version)).await? == Put::Conflict {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
+use firstlight_model::saved::Draft;
 use firstlight_model::stored::{RecordReader, decode, encode};
 use firstlight_model::{Failure, JobId, NodeId, Plan, Work};
 use firstlight_protocol::{JobSpec, JobState};
@@ -87,17 +88,21 @@ pub(crate) enum PlanRecord {
 
 impl PlanRecord {
     /// Decodes a stored record. Also gives the schema that follows it, which may be empty.
-    pub(super) fn decode(stored: &[u8]) -> Result<(PlanRecord, &[u8]), Failure> {
+    pub(super) fn decode<'a>(stored: &'a [u8], store: &SharedStore) -> Result<(PlanRecord, &'a [u8]), Failure> {
         let mut reader = RecordReader::open(stored)?;
         let (mut record, schema) = match reader.format() {
             4 => format_4::plan_record(stored)?,
             _ => (reader.take()?, reader.rest()),
         };
-        // Another build may derive another logical plan from the same text.
-        if let PlanRecord::Planned { build, plan, .. } | PlanRecord::WithoutText { build, plan, .. } = &mut record
-            && build != BUILD
-        {
-            plan.digest = 0;
+        if let PlanRecord::Planned { build, plan, .. } | PlanRecord::WithoutText { build, plan, .. } = &mut record {
+            // Another build may derive another logical plan from the same text.
+            if build != BUILD {
+                plan.digest = 0;
+            }
+            // The store may have been moved or copied since the job was planned.
+            if let Some((id, Draft::Table { .. })) = plan.change.as_ref().and_then(|change| change.draft.as_ref()) {
+                plan.options.output = Some(store.location_of(&id.rows_key()));
+            }
         }
         Ok((record, schema))
     }
@@ -207,7 +212,9 @@ impl JobRecords {
     }
 
     async fn plan_and_schema(&self, job: JobId) -> Result<Option<(PlanRecord, Bytes)>, Failure> {
-        let split = |value: Bytes| PlanRecord::decode(&value).map(|(record, schema)| (record, value.slice_ref(schema)));
+        let split = |value: Bytes| {
+            PlanRecord::decode(&value, &self.store).map(|(record, schema)| (record, value.slice_ref(schema)))
+        };
         let Some(entry) = self.meta.get(&format!("plans/{job}")).await? else { return Ok(None) };
         Ok(Some(match split(entry.value)? {
             (PlanRecord::Archived(at), _) => match self.archived_job(job).await? {

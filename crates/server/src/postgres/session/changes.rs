@@ -3,12 +3,13 @@
 //! Invariant: no other session sees a transaction's changes until `COMMIT`, which makes them all at once or fails. The
 //! drafts of a transaction that is rolled back, and of a session that ends, are discarded.
 
-use arrow::array::AsArray;
-use arrow::datatypes::Int64Type;
-use firstlight_model::saved::{self, Edit, SavedId};
+use firstlight_model::api::Submission;
+use firstlight_model::saved::{self, CatalogChange, Draft, Edit, SavedId};
+use tokio_util::sync::CancellationToken;
 
 use super::Session;
-use crate::postgres::answer::{AnswerItem, JobAnswer, JobRunner};
+use crate::postgres::answer::JobRunner;
+use crate::postgres::change::{ChangeRun, Made};
 use crate::postgres::error::{Error, Result, code};
 use crate::postgres::settings::TransactionState;
 use crate::postgres::statement::Bound;
@@ -20,6 +21,7 @@ impl Session<'_> {
         saved::Session {
             temporary: Some(self.temporary.clone()),
             uncommitted: is_open.then(|| self.uncommitted.clone()),
+            public_reads: self.public_reads.values().flatten().cloned().collect(),
             ..self.caller.session()
         }
     }
@@ -31,28 +33,44 @@ impl Session<'_> {
     }
 
     /// Runs a `CREATE`, a `DROP` or an `ALTER`, and returns its command tag. That is `tag`, unless it wrote rows.
-    pub(super) async fn run_change(&mut self, bound: &Bound, mut tag: String) -> Result<String> {
+    pub(super) async fn run_change(&mut self, bound: &Bound, tag: String) -> Result<String> {
         if self.settings.is_read_only() {
             let why = format!("cannot run {} in a read-only transaction", tag.trim_end());
             return Err(Error::new(code::READ_ONLY_SQL_TRANSACTION, why));
         }
-        let options = self.settings.job_options();
-        let start = JobAnswer::start(self.runner(), self.caller.user.clone(), bound.clone(), options, Vec::new());
-        let mut answer = self.unless_cancelled(start).await?;
-        while let Some(item) = self.unless_cancelled(answer.next(usize::MAX)).await? {
-            match item {
-                AnswerItem::Notice(notice) => {
-                    self.wire.report("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, notice))
-                }
-                AnswerItem::Rows(report) => {
-                    if let Some(rows) = report.column_by_name("rows").and_then(|it| it.as_primitive_opt::<Int64Type>())
-                    {
-                        tag = format!("SELECT {}", rows.value(0));
-                    }
-                }
+        let submission =
+            Submission { sql: Some(bound.sql.clone()), options: self.settings.job_options(), ..Submission::default() };
+        let unwanted = CancellationToken::new();
+        let wanted = unwanted.clone().drop_guard();
+        let mut running =
+            Box::pin(ChangeRun { runner: self.runner(), user: self.caller.user.clone(), submission, unwanted }.start());
+        let (outcome, cancel) = match self.unless_cancelled(async { Ok::<_, Error>((&mut running).await) }).await {
+            Ok(outcome) => (outcome, None),
+            Err(cancel) => {
+                drop(wanted);
+                (running.await, Some(cancel))
             }
+        };
+        let Made { change, notices, rows } = match outcome {
+            Ok(made) => made,
+            Err(error) => {
+                return Err(cancel.filter(|_| error.code != code::TRANSACTION_RESOLUTION_UNKNOWN).unwrap_or(error));
+            }
+        };
+        self.take_in(&change, bound);
+        // A cancel that came too late for the job still fails its transaction, if that undoes all of the statement.
+        let is_revocable = change.edits.is_empty() && change.temporary.is_empty();
+        if let Some(cancel) = cancel.filter(|_| is_revocable) {
+            return Err(cancel);
         }
-        let Some(change) = answer.catalog_change() else { return Ok(tag) };
+        for notice in notices {
+            self.wire.report("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, notice));
+        }
+        Ok(rows.map_or(tag, |rows| format!("SELECT {rows}")))
+    }
+
+    /// Notes what a statement has left to the transaction, and has done to the temporary relations.
+    fn take_in(&mut self, change: &CatalogChange, bound: &Bound) {
         self.uncommitted.extend(change.uncommitted.iter().cloned());
         self.settings.set_edit_count(self.uncommitted.len());
         for (name, id) in &change.temporary {
@@ -60,8 +78,24 @@ impl Session<'_> {
                 Some(id) => self.temporary.insert(name.clone(), *id),
                 None => self.temporary.remove(name),
             };
+            match &change.draft {
+                Some((_, Draft::View(view))) => {
+                    let reads = view.reads.iter().filter(|read| bound.public_names.contains(read));
+                    self.public_reads.insert(name.clone(), reads.cloned().collect())
+                }
+                _ => self.public_reads.remove(name),
+            };
         }
-        Ok(tag)
+    }
+
+    /// A name means one relation in a statement, so `public.` cannot reach past a temporary one.
+    pub(super) fn refuse_hidden_names(&self, bound: &Bound) -> Result<()> {
+        let Some(name) = bound.public_names.iter().find(|name| self.temporary.contains_key(*name)) else {
+            return Ok(());
+        };
+        let why =
+            format!("Not supported: public.{name}, while {name} is a temporary name in this session; drop that first");
+        Err(Error::new(code::FEATURE_NOT_SUPPORTED, why))
     }
 
     /// Ends the transaction, and says whether it was committed.
@@ -89,6 +123,7 @@ impl Session<'_> {
     }
 
     pub(super) fn drop_temporary_relations(&mut self) {
+        self.public_reads.clear();
         let temporary = std::mem::take(&mut self.temporary);
         self.discard(temporary.into_values());
     }

@@ -78,6 +78,10 @@ impl Session<'_> {
                 self.portals.clear();
                 "DISCARD ALL"
             }
+            Command::DiscardTemporary => {
+                self.drop_temporary_relations();
+                "DISCARD TEMP"
+            }
             Command::Show(Some(name)) => {
                 rows = PendingRows::of_texts([vec![settings.get(name)?.into()]]);
                 "SHOW"

@@ -61,6 +61,8 @@ pub(super) struct Session<'a> {
     reported_zone: String,
     /// The drafts that are this session's temporary views and tables.
     temporary: BTreeMap<String, SavedId>,
+    /// The names that each temporary view reads as `public.NAME`.
+    public_reads: BTreeMap<String, Vec<String>>,
     /// What the open transaction will do to the catalog.
     uncommitted: Vec<Edit>,
     /// Whether it is running a message of several statements. Even with no `BEGIN`, those are one transaction.
@@ -105,6 +107,7 @@ impl<'a> Session<'a> {
             settings,
             reported_zone,
             temporary,
+            public_reads: BTreeMap::new(),
             uncommitted,
             is_in_script: false,
             statements,

@@ -71,6 +71,9 @@ impl Session<'_> {
     /// A portal's columns, found without starting a job.
     pub(super) async fn fields_of(&mut self, portal: &mut Portal) -> Result<Vec<Field>> {
         self.check_transaction_state(&portal.kind)?;
+        if portal.source.is_none() {
+            self.refuse_hidden_names(&portal.bound)?;
+        }
         if let Some(fields) = &portal.fields {
             return Ok(fields.clone());
         }

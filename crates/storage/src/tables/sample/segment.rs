@@ -245,7 +245,9 @@ impl Table {
         let columns = Vec::from_iter(fields.iter().map(|it| (it.name(), it.data_type().to_string())));
         let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _, continuation: _ } =
             &layout.definition;
-        let described = (path, schema, skip_bad_records, &layout.folder.path, layout.format, columns);
+        let (path, folder) =
+            self.file_list().map_or((path, &layout.folder.path), |it| (&it.definition.path, &it.first_folder));
+        let described = (path, schema, skip_bad_records, folder, layout.format, columns);
         let mut described = postcard::to_stdvec(&described).map_err(unreadable)?;
         // The samples of streams, and of tables that the previous release indexed, must keep their digests.
         if !layout.folder.is_managed() && !layout.predates_csv_options {
