@@ -14,9 +14,8 @@ use firstlight_model::saved::{Found, SavedId};
 use firstlight_model::upload::{NameHolder, UPLOAD_BYTES_MAX, Upload};
 use firstlight_node::api::{AddAttempt, CatalogApi};
 
-use super::guard::unauthorized;
 use crate::admission::Quotas;
-use crate::auth::{Caller, Tokens};
+use crate::auth::Caller;
 use crate::refusal::{Refused, parse};
 
 /// How many abandoned attempts one request may name.
@@ -130,14 +129,10 @@ pub(super) async fn update_sample(
 )]
 pub(super) async fn drop_table(
     State(catalog): State<CatalogApi>,
-    State(tokens): State<Arc<Tokens>>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Refused> {
-    if tokens.is_revoked(&caller).await? {
-        return Ok(unauthorized());
-    }
     let is_administrator = caller.role == Role::Administrator;
     let id = parameter(query.as_deref(), "id=").map(parse_id).transpose()?;
     let is_dropped = match catalog.find_saved(&name, id).await? {
