@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import duckdb
 import pytest
 
 from faults.stopped_cluster import cluster_in
@@ -168,3 +169,20 @@ def test_a_changed_object_is_an_error_and_a_restored_one_is_not(tmp_path):
             for found in (totals(api, table) for table in TABLES):
                 assert "does not match its checksums" in found if mask else found == WHOLE
             nodes.stop(node)
+
+
+@pytest.mark.parametrize("store", ["folder", "s3"])
+def test_blocks_and_columns_that_span_many_pages_are_read_whole(tmp_path, store):
+    source = "SELECT i AS id, md5(i::VARCHAR) AS text, hash(i) % 1000 / 8 AS kg FROM range(300000) t(i)"
+    query = "SELECT count(*) AS n, sum(id)::BIGINT AS ids, max(text) AS text, sum(kg) AS kg FROM {} WHERE id % 7 = 3"
+    expected = duckdb.sql(query.format(f"({source})")).df().to_dict("records")
+    with cluster_in(tmp_path) as (nodes, _):
+        if store == "folder":
+            del nodes.options["store"]
+        api = nodes.start("a")
+        for file in (tmp_path / name for name in ("rows.csv", "rows.csv.gz", "rows.jsonl", "rows.parquet")):
+            duckdb.sql(f"COPY ({source}) TO '{file}'")
+            upload(api, "large", file.read_bytes(), file.name)
+            assert answer(api, query.format("large")) == expected
+        api.run("CREATE TABLE copied AS FROM large")
+        assert answer(api, query.format("copied")) == expected
