@@ -217,6 +217,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/node/src/scheduler/pool.rs::a_task_that_is_preempted_on_top_of_another_inherits_its_priority` denied a job its permits by marking it as waiting, which [was the bug](hangs-nested-helpers-wait-for-a-permit.md). An endless task of that job now goes before them, with the same demand. Awaiting a second reader.
 - `crates/compute/src/budget/tests.rs::the_tables_that_another_continuous_job_joins_to_only_delay_a_window` demanded that a window of no bytes fail for good beside its own job's tables, which [fit the node](windows-fail-for-anothers-memory.md). Its windows now have 250 and 500 MiB, with the same two demands. Awaiting a second reader.
 - `crates/compute/src/budget/tests.rs::the_largest_query_fails_and_not_the_one_that_asked_last` demanded that a query of 500 MiB fail on a node of 512, for [another's memory](windows-fail-for-anothers-memory.md). It now has 600, with the same demands. Awaiting a second reader.
+- `tests/faults/stopped_format_5.py::carry_on` demanded four plans that use samples. `6bb287f8` gives its table `large` no sample of ids, so could not make its archive. It now records which plans it saw. `test_upgrades.py` still demands all four of the archive of `a54b7bf1`, and of the new one what its own build saw. `test_handover.py` and `audit/migration.py` wait for the upgrade to format 6, which follows that to 5. Awaiting a second reader.
 - `tests/sql/test_refused_forms.py`: any failed assertion passed for the known refusal, wrong rows too. Each case now names its own refusal. Awaiting a second reader.
 - `tests/external/test_hdfs_changes.py`, case `one_of_many`: it ran `table wait` before its query, so the first query after the change was unchecked. That query must now have the new rows, or the old ones with an `as_of` from before the change. The same file's test of an open file had also come to accept its folder, with a warning that names the file, where it once demanded a refusal. Awaiting a second reader.
 - `tests/sql/test_changing_folders.py::test_a_damaged_index_is_made_again`, as the tester wrote it, failed by reading a subfolder of `indexes/` as a file. It now damages the files. Awaiting a second reader.

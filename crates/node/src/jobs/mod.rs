@@ -28,6 +28,7 @@ mod outdated;
 pub(crate) mod output;
 pub(crate) mod partial_results;
 pub(crate) mod receipt;
+pub(crate) mod report;
 pub(crate) mod result;
 mod sample_build;
 mod sample_pieces;

@@ -151,7 +151,6 @@ impl Node {
         versions::adopt_format(&meta).await?;
         retry_step(&meta, || rollback_detector.fence()).await?;
         stores::note_etcd(&settings, &store).await;
-        let migrations = Migrations { meta: meta.clone(), streams: streams.clone() };
 
         let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
         limit_cached_footers(index_bytes / 2);
@@ -167,6 +166,7 @@ impl Node {
             spill_runs(lacking_bytes);
         });
         Box::pin(catalog.load_indexes()).await;
+        let migrations = Migrations { meta: meta.clone(), streams: streams.clone(), catalog: catalog.clone() };
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
         let opened = retry_step(&meta, || before_joining(meta.clone())).await?;
