@@ -174,6 +174,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 550 [The soak alone, and a sample that keeps up](550-a-sample-that-keeps-up.md)
 - 551 [Halts, new partitions and restarts under faults](551-halts-growth-and-restarts-under-faults.md)
 - 552 [The drain again, and streams against their goals](552-streams-against-their-goals.md)
+- 610 [A log that goes back](610-a-log-that-goes-back.md)
+- 611 [Resends across new columns](611-resends-across-new-columns.md)
+- 612 [How far a pause takes a load's watermark](612-the-end-of-a-load.md)
 
 ## Stores and operations
 

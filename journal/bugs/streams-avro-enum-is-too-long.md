@@ -1,6 +1,6 @@
 # Good Avro messages are rejected if an enum has more symbols than their batch has bytes
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of outside formats
@@ -9,6 +9,9 @@
 **How it showed.** Three messages that were sent one at a time were all rejected. In a busy topic, one damaged message took 30 neighbours
 with it.
 
-**Cause.** The guard against huge lists counted an enum's dictionary as a list. (By reading.)
+**Cause.** The guard against huge lists counted an enum's dictionary as a list.
 
-**Tried.** Nothing yet.
+**Fix.** Only lists whose items take no bytes are measured, since a message's size bounds all others. They are measured against the batch's shortest message, so a batch
+passes only if each message would pass alone. A decision names the rules that decoded it, and an earlier one replays by the old rule.
+
+**Cost.** A new field in decisions, in format 6.

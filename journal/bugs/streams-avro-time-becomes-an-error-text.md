@@ -1,6 +1,6 @@
 # An Avro time that is out of range is stored as an error message
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of outside formats
@@ -8,6 +8,8 @@
 
 **How it showed.** A `VARCHAR` column held "ERROR: Cast error".
 
-**Cause.** Arrow's JSON encoder writes its error as the value. (By reading.)
+**Cause.** Arrow's JSON encoder writes its error as the value.
 
-**Tried.** Nothing yet.
+**Fix.** Such a date, time or timestamp is written as its number and unit, as text, at any depth. The same records are accepted as before, so decided chunks replay.
+
+**Cost.** One comparison for each time, not timed.

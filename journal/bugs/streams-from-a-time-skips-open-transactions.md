@@ -1,6 +1,6 @@
 # `stream create --from TIME` skips committed messages while a transaction is open
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of streams
@@ -10,6 +10,8 @@
 warning.
 
 **Cause.** The offset was asked for under `read_committed`, which says "none" beyond the last stable offset. That was taken for the topic's
-end, which was read uncommitted. (By reading.)
+end, which was read uncommitted.
 
-**Tried.** Nothing yet.
+**Fix.** The offset is asked for at `read_uncommitted`, as the ends are. Each caller now names its isolation level. Records are still read at `read_committed`.
+
+**Cost.** None. A stream that was created with the wrong start keeps it.

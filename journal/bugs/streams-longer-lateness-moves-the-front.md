@@ -1,6 +1,6 @@
 # A longer lateness makes the rest of a load late
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -14,4 +14,6 @@ yesterday. Neither happens if the stream has had that lateness from the start.
 follows an alteration believes a front which is too far on by the difference. That shortens the pause in `reached_after`, and lengthens the step in
 `Front::follow`. By reading, `is_live` and other partitions' fronts are wrong in the same way.
 
-**Tried.** Nothing yet.
+**Fix.** The head stores the front, and `front_of` gives no more than that. A head from before format 6 gets one at its sequencer's first turn.
+
+**Cost.** A new field in heads, in format 6.

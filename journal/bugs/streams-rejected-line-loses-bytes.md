@@ -1,6 +1,6 @@
 # A rejected line that is not UTF-8 loses its bytes
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of streams
@@ -8,6 +8,8 @@
 
 **How it showed.** Müller and Möller, in Latin-1, gave equal rows in `NAME_rejected`.
 
-**Cause.** The line is converted to text lossily. (By reading.)
+**Cause.** The line is converted to text lossily.
 
-**Tried.** Nothing yet.
+**Fix.** Each byte that is not UTF-8 is written like `\xFC`, which no JSON has, in batches and in an existing topic's messages.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # `stream send` can never store long lists of sparse structs
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of streams
@@ -8,6 +8,8 @@
 
 **How it showed.** The send failed with "too large to log", and so did its `--resume`.
 
-**Cause.** That refusal is a 400, and senders halve a batch only at 413. (By reading.)
+**Cause.** That refusal is a 400, and senders halve a batch only at 413.
 
-**Tried.** Nothing yet.
+**Fix.** `Stream::parse` has one outcome for every limit of size, and it becomes a 413, at which the senders halve.
+
+**Cost.** A client that looked for the 400 now sees 413.

@@ -9,7 +9,6 @@ These were found by reading, or seen once. None has a test yet.
 - In command 1 with seed 1799441923, a node ended by itself 13 s after its start, during `slow_node`. Neither its log nor the kernel's says why, and the harness does not keep its exit status. It was seen once.
 - `test_long_merges` counts all of a node's CPU while a small query runs, so a wait for a sync behind the large job's spills would count too. That may be why it once failed. In five runs of its steps the worst wait was 0.77 s of the 1 s allowed, and 0.59 s otherwise.
 - Windows of our own topics wait longer than Kafka's election when one broker is cut off from the other two (windows 9), though not for as long as the cut lasts. In 12 cuts on busy cores, Kafka had new leaders after 3 to 7 s, and the watermark moved after 6 to 28 s (median 14), always before the cut ended. The likely cause is that each new client asks a broker at random, so one in three gets the deposed leader and loses 5 s more. No test can show that every time. Starting new clients from the brokers that all the others list should mend it, and has not been tried.
-- A batch that has arrived whole, and then waits longer than `--idle` for a parser on an overloaded node, sends its stream [no notice](streams-slow-upload-taken-for-silence.md), so that wait may count as silence (by reading).
 - A renewal of a lease in the embedded store is a write to a file, so a disk that stalls may still cost a live node its lease.
 - A background merge that lets urgent work run on its thread waits with that work, if it then waits for a store (by reading).
 - A task that is preempted on top of a merge leaves one unused request for a permit behind for each quantum. In a rush, each costs the background a turn, so a task that runs for seconds may delay the merge's answer by a second or two, or for longer if its job has no refresh (by reading).

@@ -67,6 +67,10 @@ class TooLargeError(FirstlightError):
     """The request is larger than any node takes."""
 
 
+class ConflictError(FirstlightError):
+    """The request contradicts an earlier one, as by having its key and another body."""
+
+
 class ExpiredError(UnavailableError):
     """The cluster may have forgotten the request's key. An earlier try may have taken effect."""
 
@@ -312,6 +316,8 @@ class Nodes:
                         # A proxy's limit says nothing of another try, which may have gone to a node and been stored.
                         if reply.status == 413 and (reply.message() or "").endswith(TOO_LARGE_ENDING):
                             raise TooLargeError(reply.refusal())
+                        if reply.status == 409 and request.expiry:
+                            raise ConflictError(reply.refusal())
                         if reply.status == 410 and request.expiry:
                             raise ExpiredError(reply.refusal())
                         if reply.status < 500 and reply.status != 429:

@@ -3,6 +3,9 @@
 Invariant: each batch has one key for all its tries, so it counts once. The same records are always cut into the same
 batches, and a batch that is too large into the same halves, so a whole call can be repeated under the same key too. A
 call that fails says how far it got, in a key with which the next leaves out what is stored.
+
+Some floats are written to suit their columns, and a stream may gain columns between two tries. So batches are cut by
+sizes that ignore the columns, and one whose key is taken is offered as fewer columns would have had it written.
 """
 
 import datetime
@@ -11,7 +14,7 @@ import math
 import re
 import time
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -20,7 +23,17 @@ from typing import Any, NamedTuple, Protocol, runtime_checkable
 from urllib.parse import quote
 from uuid import UUID
 
-from firstlight.nodes import RESTART, ExpiredError, Expiry, FirstlightError, Nodes, Request, TooLargeError, route
+from firstlight.nodes import (
+    RESTART,
+    ConflictError,
+    ExpiredError,
+    Expiry,
+    FirstlightError,
+    Nodes,
+    Request,
+    TooLargeError,
+    route,
+)
 
 BATCH_BYTES = 1 << 20
 
@@ -36,6 +49,9 @@ UNKNOWN_KEYS_MAX = 20
 EXACT_FLOAT_MAX = 2.0**53
 
 Record = Mapping[str, Any]
+
+#: By name in lower case, each column's position and type.
+_Columns = dict[str, tuple[int, str]]
 
 
 @runtime_checkable
@@ -72,6 +88,20 @@ class _Progress(NamedTuple):
     sent_at: int = 0
 
 
+class _Line(NamedTuple):
+    """A record as JSON."""
+
+    text: bytes
+    #: If any column changed the text: the values for no columns, and each such column's position, name and value.
+    values: Record
+    changes: Sequence[tuple[int, str, object]]
+
+    def before(self, end: float) -> bytes:
+        """The text for a stream that has only the columns before the position `end`."""
+        changed = {name: value for position, name, value in self.changes if position < end}
+        return _encode({**self.values, **changed}).encode() if self.changes else self.text
+
+
 class _Sender:
     def __init__(self, nodes: Nodes, stream: str, key: str) -> None:
         self._nodes, self._stream = nodes, stream
@@ -82,7 +112,7 @@ class _Sender:
         self.unknown_keys: list[str] = []
         self._has_expired = False
 
-    def store(self, number: int, first: int, lines: list[bytes], is_whole: bool = True) -> None:
+    def store(self, number: int, first: int, lines: list[_Line], is_whole: bool = True) -> None:
         """Stores batch `number`, or a part of it, whose first record is the call's `first`."""
         end = first + len(lines)
         if end <= self.progress.stored:
@@ -98,7 +128,7 @@ class _Sender:
         self.store(number, first, lines[:half], is_whole=False)
         self.store(number, first + half, lines[half:], is_whole=False)
 
-    def _post(self, batch: str, lines: list[bytes]) -> None:
+    def _post(self, batch: str, lines: list[_Line]) -> None:
         stored, accepted, _, sent_at = self.progress
         described = self._nodes.send(Request("GET", route("streams", self._stream, "columns")), RESTART)
         now_s = described.cluster_time_s()
@@ -106,9 +136,13 @@ class _Sender:
         expires_s = self.progress.sent_at + KEY_LIFETIME_S
         expiry = Expiry(expires_s, time.time() + expires_s - now_s)
         path, key = route("streams", self._stream, "records"), f"{quote(self._key)}/{batch}"
-        request = Request("POST", path, b"\n".join(lines), key, expiry=expiry, stream_id=described.stream_id())
+        stream_id = described.stream_id()
+
+        def post(body: bytes) -> Any:
+            return self._nodes.fetch(Request("POST", path, body, key, expiry=expiry, stream_id=stream_id), RESTART)
+
         try:
-            reply = self._nodes.fetch(request, RESTART)
+            reply = _post_as_first_written(post, lines)
         except ExpiredError:
             self._has_expired = True
             raise
@@ -133,17 +167,28 @@ class _Sender:
         return f"{said}{unsure} To finish, send them all again with key={self.resume_key!r}"
 
 
+def _post_as_first_written(post: Callable[[bytes], Any], lines: list[_Line]) -> Any:
+    try:
+        return post(b"\n".join(line.text for line in lines))
+    except ConflictError:
+        # The key is taken, so these store nothing, and only the body that took it is accepted.
+        for position in sorted({at for line in lines for at, _, _ in line.changes}, reverse=True):
+            with suppress(ConflictError):
+                return post(b"\n".join(line.before(position) for line in lines))
+        raise
+
+
 def send(nodes: Nodes, stream: str, records: Iterable[Record] | Frame, key: str) -> Sent:
     sender, first = _Sender(nodes, stream, key), 0
 
     @cache
-    def column_types() -> dict[str, str]:
-        columns = nodes.fetch(Request("GET", route("streams", stream, "columns")), RESTART)
-        return {column["name"].lower(): column["type"] for column in columns}
+    def columns() -> _Columns:
+        listed = nodes.fetch(Request("GET", route("streams", stream, "columns")), RESTART)
+        return {column["name"].lower(): (at, column["type"]) for at, column in enumerate(listed)}
 
     nodes.follow_members()
     try:
-        for number, lines in enumerate(_batches(_each_of(records), column_types)):
+        for number, lines in enumerate(_batches(_each_of(records), columns)):
             sender.store(number, first, lines)
             first += len(lines)
         if first < sender.progress.stored or sender.progress.in_flight:
@@ -183,17 +228,18 @@ def _each_of(records: Iterable[Record] | Frame) -> Iterable[Record]:
     return (record for batch in from_frame(records).to_batches(8192) for record in batch.to_pylist())
 
 
-def _batches(records: Iterable[Record], column_types: Callable[[], dict[str, str]]) -> Iterator[list[bytes]]:
-    lines: list[bytes] = []
+def _batches(records: Iterable[Record], columns: Callable[[], _Columns]) -> Iterator[list[_Line]]:
+    lines: list[_Line] = []
     size = 0
     for record in records:
-        line = _encode({name: _for_column(value, name, column_types) for name, value in record.items()}).encode()
+        line = _line_of(record, columns)
+        length = len(line.before(0) if line.changes else line.text)
         # A record that may be refused for its size goes alone, so that mending it changes no other batch.
-        if lines and len(line) >= BATCH_BYTES:
+        if lines and length >= BATCH_BYTES:
             yield lines
             lines, size = [], 0
         lines.append(line)
-        size += len(line) + 1
+        size += length + 1
         if size >= BATCH_BYTES or len(lines) == BATCH_LINES_MAX:
             yield lines
             lines, size = [], 0
@@ -201,13 +247,24 @@ def _batches(records: Iterable[Record], column_types: Callable[[], dict[str, str
         yield lines
 
 
-def _for_column(value: object, name: str, column_types: Callable[[], dict[str, str]]) -> object:
+def _line_of(record: Record, columns: Callable[[], _Columns]) -> _Line:
+    values = dict(record)
+    changes: list[tuple[int, str, object]] = []
+    for name, value in values.items():
+        if not (value is None or isinstance(value, str | int | float | list | tuple | dict)):
+            value = values[name] = math.nan if isinstance(value, Decimal) and value.is_nan() else _plain(value)
+        if isinstance(value, float) and (value.is_integer() or not math.isfinite(value)):
+            position, sql_type = columns().get(str(name).lower(), (0, ""))
+            values[name], suited = _for_column(value, ""), _for_column(value, sql_type)
+            if type(suited) is not type(values[name]):
+                changes.append((position, name, suited))
+    if not changes:
+        return _Line(_encode(values).encode(), {}, ())
+    return _Line(_encode(values | {name: value for _, name, value in changes}).encode(), values, changes)
+
+
+def _for_column(value: float, sql_type: str) -> object:
     """Undoes what pandas does to a column with a gap: the gap becomes NaN, and the integers around it floats."""
-    if not (value is None or isinstance(value, str | int | float | list | tuple | dict)):
-        value = math.nan if isinstance(value, Decimal) and value.is_nan() else _plain(value)
-    if not isinstance(value, float) or (math.isfinite(value) and not value.is_integer()):
-        return value
-    sql_type = column_types().get(str(name).lower(), "")
     if math.isnan(value) and sql_type not in ("REAL", "DOUBLE"):
         return None
     if re.fullmatch(r"(TINYINT|SMALLINT|INTEGER|BIGINT)( UNSIGNED)?", sql_type) and abs(value) < EXACT_FLOAT_MAX:

@@ -70,7 +70,6 @@ def ids_and_causes(cluster, name: str, messages: int) -> tuple[list[int], list[s
 
 
 @pytest.mark.parametrize("symbols", [control(3), 50])
-@known_bug("streams-avro-enum-is-too-long")
 def test_avro_with_an_enum_is_read_from_a_quiet_topic(cluster, kafka, registry, symbols):
     name = avro_stream(cluster, kafka, [])
     for id in range(3):
@@ -80,7 +79,6 @@ def test_avro_with_an_enum_is_read_from_a_quiet_topic(cluster, kafka, registry, 
 
 
 @pytest.mark.parametrize("symbols", [control(3), 250])
-@known_bug("streams-avro-enum-is-too-long")
 def test_a_damaged_avro_message_takes_no_neighbour_with_it(cluster, kafka, registry, symbols):
     messages = [message(registry, scan_schema(depots(symbols)), id) for id in range(1000)]
     messages[500] = messages[500][:-2]
@@ -89,7 +87,6 @@ def test_a_damaged_avro_message_takes_no_neighbour_with_it(cluster, kafka, regis
 
 
 @pytest.mark.parametrize("milliseconds", [control(0), 2**63 - 1])
-@known_bug("streams-avro-time-becomes-an-error-text", match="ERROR: Cast error")
 def test_an_avro_time_is_never_stored_as_an_error_message(cluster, kafka, registry, milliseconds):
     schema = scan_schema(scan_schema()["fields"][0]["type"])
     name = avro_stream(cluster, kafka, [message(registry, schema, 1, depot=milliseconds)])

@@ -33,7 +33,6 @@ def produce(kafka, topic, *records, producer=None) -> None:
 
 
 @pytest.mark.parametrize("case", ["open_transaction", "control"])
-@known_bug("streams-from-a-time-skips-open-transactions")
 def test_from_a_time_skips_no_committed_message(tmp_path, kafka, case):
     topic, producer = (
         new_topic(kafka),

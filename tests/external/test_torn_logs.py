@@ -12,7 +12,6 @@ import pytest
 
 from support import streams
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.kafka import running_kafka
 from support.machines import SMALL
@@ -62,7 +61,6 @@ def assert_none_is_lost(cluster: Cluster, acknowledged: list[int]) -> None:
 
 
 @pytest.mark.parametrize("case", ["old_log", "control"])
-@known_bug("streams-torn-log-loses-new-batches")
 def test_a_batch_that_gets_200_from_a_log_that_has_gone_back_is_not_lost(cluster, tmp_path, case):
     api, log = cluster.api, cluster.folder / "shared" / "log"
     create(api, partitions=1)
@@ -80,7 +78,6 @@ def test_a_batch_that_gets_200_from_a_log_that_has_gone_back_is_not_lost(cluster
 
 
 @pytest.mark.parametrize("case", ["torn_segment", "control"])
-@known_bug("streams-torn-log-loses-new-batches")
 def test_a_batch_that_gets_200_from_a_broker_that_has_lost_its_end_is_not_lost(tmp_path, case):
     with (
         running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka,
@@ -102,7 +99,6 @@ def test_a_batch_that_gets_200_from_a_broker_that_has_lost_its_end_is_not_lost(t
 
 
 @pytest.mark.parametrize("policy", ["compact", "delete"], ids=["compacted", "control"])
-@known_bug("streams-compacted-topic-regrows")
 def test_an_existing_topic_that_is_cut_short_and_grows_again_is_read_whole_or_stops(tmp_path, policy):
     def produce(numbers: range) -> None:
         producer = kafka.producer(enable_idempotence=False)
@@ -134,7 +130,6 @@ def test_an_existing_topic_that_is_cut_short_and_grows_again_is_read_whole_or_st
 
 
 @pytest.mark.parametrize("case", ["torn_segment", "control"])
-@known_bug("streams-torn-log-loses-new-batches")
 def test_running_nodes_lose_no_batch_when_their_broker_comes_back_without_its_end(tmp_path, case):
     with (
         running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka,

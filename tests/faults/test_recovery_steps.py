@@ -86,7 +86,6 @@ def accept_the_loss_and_resume(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("case", ["control", "recovered"])
-@known_bug("streams-recovery-forgets-the-retention")
 def test_a_recovery_keeps_the_records_of_an_open_window(cluster, case):
     """The records are past their retention, and are kept for a window that is open."""
     yearly = "SELECT count(*) AS n FROM TUMBLE(scans, scan_time, INTERVAL '365 days')"
@@ -104,7 +103,6 @@ def test_a_recovery_keeps_the_records_of_an_open_window(cluster, case):
 
 
 @pytest.mark.parametrize("case", ["control", "recovered"])
-@known_bug("streams-recovery-forgets-the-retention")
 def test_an_outage_does_not_count_towards_a_recovered_streams_retention(cluster, case):
     create(cluster.api, "1s", partitions=1, idle="1s", retention="45s")
     time.sleep(1)

@@ -264,7 +264,6 @@ def test_a_store_that_goes_back_by_a_moment_loses_no_record_that_the_log_still_h
 
 
 @pytest.mark.parametrize("floods", [6, 0], ids=["busy_parser", "control"])
-@known_bug("streams-wait-for-a-parser-is-silence", match="the longest wait was")
 @pytest.mark.measured
 @repeated(3)
 def test_a_batch_that_waits_for_a_parser_is_not_taken_for_silence(tmp_path, floods):

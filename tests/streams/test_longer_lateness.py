@@ -6,13 +6,11 @@ import pytest
 
 from support import streams
 from support.api import Api
-from support.bugs import known_bug
 from support.machines import Nodes
 from support.processes import wait_until
 from support.scans import create, deliver, status, tabled, within
 
-BUG = known_bug("streams-longer-lateness-moves-the-front", match="of the load are late")
-CASES = [pytest.param("10s", marks=BUG, id="altered"), pytest.param("1h", id="control")]
+CASES = [pytest.param("10s", id="altered"), pytest.param("1h", id="control")]
 
 
 def load(api: Api, start_s: float, batches: range) -> None:

@@ -20,7 +20,6 @@ def decimals(numbers: range) -> str:
 
 
 @pytest.mark.parametrize("added", [50, 1], ids=["fifty_columns", "control"])
-@known_bug("streams-resend-after-new-columns")
 def test_a_send_that_is_repeated_after_new_columns_counts_once(tmp_path, added):
     with stream(tmp_path, cluster_options={"memory": "1GiB"}) as cluster:
         db, records = firstlight.connect(cluster.folder), [{"t": int(time.time()), "id": id} for id in range(30_000)]
@@ -33,7 +32,6 @@ def test_a_send_that_is_repeated_after_new_columns_counts_once(tmp_path, added):
 
 
 @pytest.mark.parametrize("added", ["seen TIMESTAMP", "seen BIGINT"], ids=["a_time_in_numbers", "control"])
-@known_bug("streams-resend-after-new-columns")
 def test_a_batch_that_is_sent_again_after_new_columns_gets_200(tmp_path, added):
     with stream(tmp_path, epoch="ms") as cluster:
         batch = [record(time.time()) | {"seen": 1_700_000_000_000}]
@@ -44,7 +42,6 @@ def test_a_batch_that_is_sent_again_after_new_columns_gets_200(tmp_path, added):
 
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("added", ["bay INTEGER", "bay DOUBLE"], ids=["an_integer", "control"])
-@known_bug("streams-resend-after-new-columns")
 def test_pythons_send_can_be_repeated_after_new_columns(tmp_path, added):
     with stream(tmp_path) as cluster:
         db, records = firstlight.connect(cluster.folder), [record(time.time()) | {"bay": 2.0}]
@@ -54,7 +51,6 @@ def test_pythons_send_can_be_repeated_after_new_columns(tmp_path, added):
 
 
 @pytest.mark.parametrize("case", ["misdated_last", "control"])
-@known_bug("streams-misdated-last-record-moves-the-front")
 def test_one_misdated_record_before_a_pause_does_not_make_a_load_late(tmp_path, case):
     """Yesterday's records, in order, one of which is dated an hour ahead. In the control it is the last but one."""
     began = time.time() - 86400
@@ -90,7 +86,6 @@ def test_a_submit_that_starts_no_job_does_not_stop_the_retention(tmp_path, case)
 
 
 @pytest.mark.parametrize("members", [60, 6], ids=["wide_items", "control"])
-@known_bug("streams-sparse-structs-cannot-be-sent", match="too large to log")
 def test_stream_send_stores_lists_of_sparse_structs(tmp_path, members):
     line = json.dumps({"ts": datetime.now(UTC).isoformat(), "items": [{"m1": 1}] * 100}, separators=(",", ":"))
     (tmp_path / "input").write_text(f"{line}\n" * 8000)
@@ -108,7 +103,6 @@ def test_stream_send_stores_lists_of_sparse_structs(tmp_path, members):
 
 
 @pytest.mark.parametrize("encoding", ["latin-1", "utf-8"], ids=["latin_1", "control"])
-@known_bug("streams-rejected-line-loses-bytes", match="assert 1 == 2")
 def test_different_rejected_lines_can_be_told_apart(tmp_path, encoding):
     with stream(tmp_path) as cluster:
         lines = "\n".join(json.dumps({"code": name}, ensure_ascii=False) for name in ("Müller", "Möller"))

@@ -8,6 +8,7 @@
 
 mod definition;
 mod entry;
+mod message;
 pub mod parts;
 mod pins;
 pub mod retention;
@@ -25,7 +26,8 @@ use utoipa::ToSchema;
 
 pub use self::definition::{Alteration, EpochUnit, MessageFormat, StreamDefinition, TopicStart, parse_retention};
 pub use self::entry::{PartitionStart, StreamEntry};
-pub use self::pins::Pins;
+pub use self::message::{Decoding, Fingerprint};
+pub use self::pins::{PartitionPin, Pins};
 pub use self::status::{Ingested, PartitionStatus, Rejection, Resumed, StreamStatus};
 pub use self::topic_history::TopicHistory;
 pub use self::unknown_keys::{HIDDEN_COLUMN, UNKNOWN_KEYS_COLUMN, UnknownKeys, may_read_unknown_keys};
@@ -278,8 +280,8 @@ pub const APPEND_DELAY_MAX: Micros = 5 * 60 * 1_000_000;
 /// What a search of the stored decisions shows of an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeySearch {
-    /// This batch had the key, and counted.
-    Found(BatchId),
+    /// This batch had the key, and was decided at this revision of the stream.
+    Found(BatchId, Revision),
     /// No batch had the key in the period that matters.
     Absent,
     /// The decisions that could tell are gone, or too far back to read.
@@ -287,7 +289,7 @@ pub enum KeySearch {
 }
 
 /// What a sequencer makes of a batch. It depends only on the batches before it in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Admission {
     /// The batch is the first with its key, and counts.
     First,
@@ -324,13 +326,42 @@ pub struct Decision {
     /// What it passes over. The log is not read for such a chunk.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub loss: Option<Loss>,
+    /// The batch at each of the `duplicates`. It is empty in a decision from before format 6.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub duplicate_batches: Vec<BatchId>,
+    /// The rules by which its messages are decoded.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub decoding: Decoding,
 }
 
 impl Decision {
     /// A decision that leaves nothing out, and has no keys or times.
     pub fn plain(from: Position, to: Position, clock: Micros, revision: Revision) -> Decision {
-        let (duplicates, conflicts, keys, unknown_schemas) = Default::default();
-        Decision { from, to, times: None, clock, duplicates, conflicts, keys, revision, unknown_schemas, loss: None }
+        let (duplicates, duplicate_batches, conflicts, keys, unknown_schemas) = Default::default();
+        let (times, loss, decoding) = (None, None, Decoding::CURRENT);
+        Decision {
+            from,
+            to,
+            times,
+            clock,
+            duplicates,
+            conflicts,
+            keys,
+            revision,
+            unknown_schemas,
+            loss,
+            duplicate_batches,
+            decoding,
+        }
+    }
+
+    /// What became of `batch`, which was appended at `offset`. `None` if the sequencer read another message there, so
+    /// that the log has given the offset out twice.
+    pub fn admission_of(&self, offset: u64, batch: BatchId) -> Option<Admission> {
+        if self.duplicates.iter().zip(&self.duplicate_batches).any(|left_out| left_out == (&offset, &batch)) {
+            return Some(if self.conflicts.contains(&offset) { Admission::Conflict } else { Admission::Repeat });
+        }
+        self.keys.contains(&batch).then_some(Admission::First)
     }
 
     /// The same decision, which also carries its partition over a `loss` to `offset`.
@@ -397,6 +428,12 @@ pub struct Head {
     /// The first decision after the last break.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub unbroken_from: u64,
+    /// The last message before `position`, if one has been read since the partition was last resumed.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub last_message: Option<Fingerprint>,
+    /// The event time that the partition is trusted to have reached. Once the lateness has grown, the watermark does not show it.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub front: Option<Micros>,
 }
 
 /// When a partition's last record came, and how old it was. The one that came later is the greater.
@@ -406,6 +443,9 @@ pub struct LastRecord {
     pub arrived: Micros,
     /// Its event time, or its batch's median if that is later.
     pub time: Micros,
+    /// The event time that the records before it bear out, if there were any.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub corroborated: Option<Micros>,
 }
 
 /// Page `n` holds this many decisions, from `n * PAGE_DECISIONS` on.
@@ -432,6 +472,8 @@ impl Head {
             expired_offsets: 0,
             resumption: None,
             unbroken_from: 0,
+            last_message: None,
+            front: None,
         }
     }
 
@@ -440,7 +482,7 @@ impl Head {
         if decision.loss.as_ref().is_some_and(|loss| loss.is_break) {
             self.unbroken_from = decision.to.seq;
         }
-        (self.halted, self.topic_history) = (None, None);
+        (self.halted, self.topic_history, self.last_message) = (None, None, None);
         self.resumption = Some(Decision { keys: Vec::new(), ..decision.clone() });
         self.record(decision);
     }

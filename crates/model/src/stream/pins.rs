@@ -3,10 +3,25 @@
 //! Invariant: a floor is raised only as far as the pins allow, and a new job pins nothing below it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{JobId, stored};
+
+/// How long the pin of a job that a fault has ended waits for the job to be submitted again.
+const RESUBMIT_WAIT: Duration = Duration::from_secs(24 * 3600);
+
+/// One job's pin on one partition, as that partition's checkpoint keeps it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct PartitionPin {
+    /// The job.
+    pub holder: JobId,
+    /// The job's name.
+    pub name: Option<String>,
+    /// The first decision that the job needs.
+    pub seq: u64,
+}
 
 /// A stream's pins and floors, which are stored together.
 #[derive(Default, Serialize, Deserialize)]
@@ -18,6 +33,12 @@ pub struct Pins {
     /// By partition, the first decision whose rows the table's retention has left.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub retained: Vec<u64>,
+    /// The holders' names, in lower case.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub names: BTreeMap<JobId, String>,
+    /// The holders that a fault has ended, and how much longer each one's pin waits for a job of the same name.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub orphans: BTreeMap<JobId, Duration>,
 }
 
 impl Pins {
@@ -47,9 +68,82 @@ impl Pins {
         }
     }
 
+    /// Removes `holder`'s pin.
+    pub fn remove(&mut self, holder: JobId) {
+        self.held.remove(&holder);
+        self.names.remove(&holder);
+        self.orphans.remove(&holder);
+    }
+
+    /// Keeps the pin of a `holder` that has ended, for its successor.
+    pub fn orphan(&mut self, holder: JobId) {
+        if self.held.contains_key(&holder) {
+            self.orphans.entry(holder).or_insert(RESUBMIT_WAIT);
+        }
+    }
+
+    /// Counts `elapsed` against each orphan's wait. Removes those whose wait is over, or whose successor `is_running`.
+    pub fn age_orphans(&mut self, elapsed: Duration, is_running: impl Fn(JobId) -> bool) {
+        for (orphan, left) in std::mem::take(&mut self.orphans) {
+            let name = self.names.get(&orphan);
+            let has_successor =
+                self.names.iter().any(|(&job, it)| job != orphan && Some(it) == name && is_running(job));
+            if left > elapsed && !has_successor {
+                self.orphans.insert(orphan, left - elapsed);
+            // A job that is submitted again under its idempotency key has the same id, and so the same pin.
+            } else if !is_running(orphan) {
+                self.remove(orphan);
+            }
+        }
+    }
+
+    /// The pins on one partition.
+    pub fn of_partition(&self, at: usize) -> Vec<PartitionPin> {
+        let name = |holder| self.names.get(&holder).cloned();
+        self.held.iter().map(|(&holder, seqs)| PartitionPin { holder, name: name(holder), seq: seqs[at] }).collect()
+    }
+
+    /// Takes on, as orphans, the pins in each partition's checkpoint. A job holds all of a partition that does not name it.
+    pub fn recover(&mut self, checkpointed: &[Vec<PartitionPin>]) {
+        for PartitionPin { holder, name, .. } in checkpointed.iter().flatten() {
+            if self.held.contains_key(holder) {
+                continue;
+            }
+            let seq_in =
+                |pins: &Vec<PartitionPin>| pins.iter().find(|pin| pin.holder == *holder).map_or(0, |pin| pin.seq);
+            self.hold_all(*holder);
+            self.advance(*holder, &Vec::from_iter(checkpointed.iter().map(seq_in)));
+            self.names.extend(name.clone().map(|name| (*holder, name)));
+            self.orphan(*holder);
+        }
+    }
+
     /// Lets the retention have a partition's decisions before `wanted`, as far as no job needs them. Returns the first that is left.
     pub fn release(&mut self, at: usize, wanted: u64) -> u64 {
         self.retained[at] = self.retained[at].max(self.first_held(at, wanted));
         self.retained[at]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recovered_pin_holds_until_a_job_of_its_name_runs_or_its_wait_is_over() {
+        let pin = |id, name: Option<&str>, seq| PartitionPin { holder: JobId(id), name: name.map(str::to_owned), seq };
+        let mut pins = Pins::default();
+        pins.widen_to(2);
+        pins.recover(&[vec![pin(1, Some("busy"), 5), pin(2, None, 7)], vec![pin(1, Some("busy"), 6)]]);
+        assert_eq!((pins.first_held(0, 99), pins.first_held(1, 99)), (5, 0));
+
+        pins.held.insert(JobId(3), vec![50, 50]);
+        pins.names.insert(JobId(3), "busy".to_owned());
+        pins.age_orphans(RESUBMIT_WAIT / 2, |_| false);
+        assert_eq!(pins.first_held(0, 99), 5, "a submit that started no job is no successor");
+        pins.age_orphans(Duration::ZERO, |job| job == JobId(3));
+        assert_eq!(pins.first_held(0, 99), 7);
+        pins.age_orphans(RESUBMIT_WAIT / 2, |job| job == JobId(3));
+        assert_eq!(pins.first_held(0, 99), 50);
     }
 }

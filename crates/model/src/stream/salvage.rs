@@ -2,7 +2,7 @@
 //!
 //! Invariant: a batch that the sequencer left out, or would have, is left out here too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::{BatchId, Decision, Position};
@@ -14,26 +14,45 @@ const KEYS_MAX: usize = 4096;
 pub struct SalvageFilter {
     /// The offsets that known decisions cover, and those of them that were left out as duplicates.
     decided: Vec<Range<u64>>,
-    duplicates: BTreeSet<u64>,
+    duplicates: BTreeMap<u64, Option<BatchId>>,
     keys: BTreeSet<u128>,
+    /// By key, how many batches were decided and have yet to reach the table. A key that has expired may be used again.
+    untabled: BTreeMap<u128, usize>,
 }
 
 impl SalvageFilter {
     /// For a table that has got to `tabled`, and holds the `salvaged` batches. The `decisions` are all that are remembered.
     pub fn new(decisions: &[Decision], tabled: Position, salvaged: &[BatchId]) -> SalvageFilter {
         let untabled = || decisions.iter().filter(|decision| decision.from.seq >= tabled.seq);
+        let (mut duplicates, mut untabled_keys) = (BTreeMap::new(), BTreeMap::new());
+        for decision in untabled() {
+            let batch = |place: usize| decision.duplicate_batches.get(place).copied();
+            duplicates.extend(decision.duplicates.iter().enumerate().map(|(place, &offset)| (offset, batch(place))));
+            decision.keys.iter().for_each(|batch| *untabled_keys.entry(batch.key).or_default() += 1);
+        }
         SalvageFilter {
             decided: untabled().map(|decision| decision.from.offset..decision.to.offset).collect(),
-            duplicates: untabled().flat_map(|decision| &decision.duplicates).copied().collect(),
+            duplicates,
+            untabled: untabled_keys,
             keys: decisions.iter().flat_map(|decision| &decision.keys).chain(salvaged).map(|batch| batch.key).collect(),
         }
     }
 
-    /// Whether the message at `offset`, which holds this `batch`, counts.
+    /// Whether the message at `offset`, which holds this `batch`, counts. If the log was cut short and has grown again, that
+    /// may not be the batch which was decided there.
     pub fn admit(&mut self, offset: u64, batch: Option<BatchId>) -> bool {
-        let is_new_key = batch.is_none_or(|batch| self.keys.insert(batch.key));
+        if self.duplicates.get(&offset).is_some_and(|&left_out| left_out.is_none() || left_out == batch) {
+            return false;
+        }
+        let Some(BatchId { key, .. }) = batch else { return true };
         let is_decided = self.decided.iter().any(|offsets| offsets.contains(&offset));
-        if is_decided { !self.duplicates.contains(&offset) } else { is_new_key }
+        match self.untabled.get_mut(&key) {
+            Some(awaited @ 1..) if is_decided => {
+                *awaited -= 1;
+                true
+            }
+            _ => self.keys.insert(key),
+        }
     }
 }
 

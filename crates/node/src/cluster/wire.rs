@@ -12,6 +12,7 @@ use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
 use firstlight_protocol::{
     Assignment, HealthMessage, MapTaskId, Pull, ReduceTask, Report, Slice, Vitals, WaitlistMessage,
 };
+use firstlight_storage::streams::PlacedBatch;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -68,9 +69,8 @@ pub(crate) enum PeerRequest {
     Load,
     /// The receiver is to hand its work over and leave. The reply is an [`ACKNOWLEDGEMENT`].
     Drain,
-    /// The reply is whether the batch at this offset reuses another body's idempotency key. It comes once the receiver
-    /// has read that far in the log.
-    IsConflict { stream: StreamId, partition: u32, offset: u64 },
+    /// The reply is the verdict on this batch. It comes once the receiver's sequencer has read the batch.
+    Admission { stream: StreamId, placed: PlacedBatch },
     /// The reply is what the receiver has lately read of this stream in the metadata store.
     ReadStream { name: String, wants_heads: bool },
 }

@@ -78,8 +78,8 @@ impl Router {
                 self.lifecycle.drain_request.cancel();
                 self.spawn(call.reply(ACKNOWLEDGEMENT));
             }
-            PeerRequest::IsConflict { stream, partition, offset } => {
-                self.spawn(key_conflicts::tell_conflict(self.streams.clone(), stream, partition, offset, call))
+            PeerRequest::Admission { stream, placed } => {
+                self.spawn(key_conflicts::tell_admission(self.streams.clone(), stream, placed, call))
             }
             PeerRequest::ReadStream { name, wants_heads } => {
                 self.spawn(relay::read_for_peer(self.streams.clone(), name, wants_heads, call))

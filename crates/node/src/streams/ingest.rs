@@ -2,21 +2,27 @@
 //!
 //! Invariant: a batch is acknowledged only once it is durable in the log. Resends are appended too, and the sequencer
 //! drops them by their idempotency key.
+//!
+//! A log that was cut short gives out offsets that its sequencer has passed. So a batch waits for the sequencer's verdict if
+//! it has a key, or if its offset is not beyond what has been decided.
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use firstlight_compute::budget::thread_time;
 use firstlight_model::Failure;
-use firstlight_model::stream::{Ingested, Micros, StreamId};
+use firstlight_model::stream::{Admission, Ingested, Micros, StreamId};
+use firstlight_storage::streams::{Batch, PlacedBatch, Stream, Unfit};
 use firstlight_transport::Exchange;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinError;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::freezes::Freezes;
-use super::key_conflicts::is_conflict;
-use super::relay::Relays;
+use super::key_conflicts::admission_of;
+use super::relay::{Destination, Relays};
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::metrics::Metrics;
@@ -27,6 +33,9 @@ const REST_PER_PARSE: u32 = 2;
 
 /// The least time between one node's notices to one stream.
 const NOTICE_PERIOD: Duration = Duration::from_millis(500);
+
+/// After an append that took this long, what was known of its partition beforehand is read again.
+const SLOW_APPEND: Duration = Duration::from_millis(500);
 
 /// Parses batches of records, and appends them to their streams' logs.
 pub(crate) struct Ingest {
@@ -61,8 +70,8 @@ pub enum Appended {
     KeyReused,
     /// The batch arrived after the expiry that its sender gave it, so this copy does not count. An earlier one may.
     Expired,
-    /// The batch has more lines than this, and would take too much memory to decode. None of it counts.
-    TooManyLines(usize),
+    /// The batch is over the limit that this names. None of it counts, nor does any earlier try.
+    TooLarge(String),
 }
 
 impl Ingest {
@@ -78,7 +87,6 @@ impl Ingest {
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
         let (has_key, key) = (key.is_some(), key.unwrap_or_default());
-        let task_failed = |error| Failure::Transient(format!("the batch was not logged: {error}"));
         // A separate task is not cancelled if the sender disconnects. So the reservation lasts as long as the memory is
         // in use, and a read of the metadata store that other batches are waiting for is completed.
         let appending = tokio::spawn(async move {
@@ -86,11 +94,8 @@ impl Ingest {
                 self.relays.destination(&name).await?.filter(|it| limits.stream.is_none_or(|id| id == it.stream.id()));
             let Some(destination) = destination else { return Ok(Appended::NoSuchStream) };
             let stream = destination.stream.clone();
-            let lines_max = stream.batch_records_max();
-            if lines.trim_ascii_end().iter().filter(|&&byte| byte == b'\n').count() >= lines_max {
-                return Ok(Appended::TooManyLines(lines_max));
-            }
-            let parser = self.parsers.clone().acquire_owned().await.expect("the semaphore is never closed");
+            let notices = self.note_while_held_up(&stream);
+            let parser = self.parser().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
             if limits.expires.is_some_and(|expires| arrival > expires) {
                 return Ok(Appended::Expired);
@@ -102,30 +107,104 @@ impl Ingest {
                     self.membership.name()
                 )));
             }
-            let parse = move || {
-                let before = thread_time();
-                (parsed.parse(&key, arrival, &lines), thread_time() - before)
+            let parse = move || (parsed.parse(&key, arrival, &lines), key, lines);
+            let (batch, key, lines) = self.parse_with(parser, parse).await?;
+            drop(notices);
+            let batch = match batch {
+                Ok(batch) => batch,
+                Err(Unfit::Failed(failure)) => return Err(failure),
+                Err(Unfit::TooLarge(why)) => {
+                    let earlier = self.outcome_of_earlier_try(&destination, &key, arrival, lines).await?;
+                    return Ok(earlier.unwrap_or(Appended::TooLarge(why)));
+                }
             };
-            let (batch, took) = tokio::task::spawn_blocking(parse).await.map_err(task_failed)?;
-            self.release_parser(parser, took);
-            let batch = batch?;
-            // Refuse a batch for a halted partition, since no sequencer would ever read it.
-            if let Some(why) = destination.halted(batch.partition).await? {
-                return Err(Failure::Permanent(why));
+            // An earlier try may have stored the lines that a new column now rejects.
+            let lines = (has_key && !batch.reply.rejected.is_empty() && stream.has_gained_columns()).then_some(lines);
+            let began = Instant::now();
+            let placed = log(&destination, &batch).await?;
+            drop(batch.message);
+            let held = lines.map(|lines| (lines, reservation));
+            let mut reply = batch.reply;
+            if has_key || self.may_be_passed(&destination, placed, began).await? {
+                let is_overdue = self.freezes.may_have_held_up(received);
+                match (self.admission(&stream, placed, arrival, is_overdue).await?, held) {
+                    (Admission::Conflict, _) => return Ok(Appended::KeyReused),
+                    (Admission::Repeat, Some((lines, _reservation))) => {
+                        self.admission(&stream, placed, arrival, true).await?;
+                        reply = self.reply_if_stored(&stream, placed, lines).await?.unwrap_or(reply);
+                    }
+                    _ => {}
+                }
             }
-            let offset = stream.log(batch.partition).append(batch.message).await?;
-            drop(reservation);
-            let (partition, is_overdue) = (batch.partition, self.freezes.may_have_held_up(received));
-            if has_key
-                && is_conflict(&self.membership, &self.exchange, &stream, partition, offset, arrival, is_overdue)
-                    .await?
-            {
-                return Ok(Appended::KeyReused);
-            }
-            self.metrics.streams.count_ingested(stream.name(), &batch.reply);
-            Ok(Appended::Accepted(batch.reply))
+            self.metrics.streams.count_ingested(stream.name(), &reply);
+            Ok(Appended::Accepted(reply))
         });
         appending.await.map_err(task_failed)?
+    }
+
+    /// Whether the sequencer has been seen beyond the offset of a batch whose append `began` then.
+    async fn may_be_passed(&self, known: &Destination, placed: PlacedBatch, began: Instant) -> Result<bool, Failure> {
+        let is_slow = began.elapsed() > SLOW_APPEND;
+        let fresh = if is_slow { self.relays.destination(known.stream.name()).await? } else { None };
+        let destination = fresh.as_ref().filter(|fresh| fresh.stream.id() == known.stream.id()).unwrap_or(known);
+        Ok(placed.offset < destination.decided_offset(placed.partition).await?)
+    }
+
+    /// What to answer for `lines` that are too large, if their key was used while the stream had fewer columns.
+    async fn outcome_of_earlier_try(
+        &self,
+        destination: &Destination,
+        key: &[u8],
+        arrival: Micros,
+        lines: Vec<u8>,
+    ) -> Result<Option<Appended>, Failure> {
+        let stream = &destination.stream;
+        let Some(placeholder) = stream.placeholder(key, arrival, &lines)? else { return Ok(None) };
+        let placed = log(destination, &placeholder).await?;
+        if self.admission(stream, placed, arrival, true).await? != Admission::Conflict {
+            return Ok(None);
+        }
+        Ok(Some(self.reply_if_stored(stream, placed, lines).await?.map_or(Appended::KeyReused, Appended::Accepted)))
+    }
+
+    async fn admission(
+        &self,
+        stream: &Arc<Stream>,
+        placed: PlacedBatch,
+        arrival: Micros,
+        needs_decision: bool,
+    ) -> Result<Admission, Failure> {
+        admission_of(&self.membership, &self.exchange, stream, placed, arrival, needs_decision).await
+    }
+
+    async fn reply_if_stored(
+        &self,
+        stream: &Arc<Stream>,
+        placed: PlacedBatch,
+        lines: Vec<u8>,
+    ) -> Result<Option<Ingested>, Failure> {
+        let (stream, (first, revision)) = (stream.clone(), stream.first_with_key(placed).await?);
+        let then = stream.as_of(revision).await?;
+        let compare = move || Ok((first.body == stream.body_digest(&lines)?).then(|| then.reply_to(&lines)));
+        self.parse_with(self.parser().await, compare).await?
+    }
+
+    async fn parser(&self) -> OwnedSemaphorePermit {
+        self.parsers.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    async fn parse_with<T: Send + 'static>(
+        &self,
+        parser: OwnedSemaphorePermit,
+        parse: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        let timed = move || {
+            let before = thread_time();
+            (parse(), thread_time() - before)
+        };
+        let (parsed, took) = tokio::task::spawn_blocking(timed).await.map_err(task_failed)?;
+        self.release_parser(parser, took);
+        Ok(parsed)
     }
 
     /// Ingest runs outside the run queue, so queries cannot starve it. This keeps it from starving them in turn: batches
@@ -156,12 +235,35 @@ impl Ingest {
         });
     }
 
+    /// Sends notices until the handle is dropped, starting well before the wait could pass for silence.
+    fn note_while_held_up(self: &Arc<Self>, stream: &Arc<Stream>) -> AbortOnDropHandle<()> {
+        let (ingest, stream) = (self.clone(), stream.clone());
+        let idle = Duration::from_micros(stream.rules().idle.unsigned_abs());
+        let period = (idle / 3).clamp(NOTICE_PERIOD / 5, 2 * NOTICE_PERIOD);
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(period).await;
+                ingest.note_held_up_sender(stream.name());
+            }
+        }))
+    }
+
     async fn append_notice(&self, name: &str) -> Result<(), Failure> {
         let Some(destination) = self.relays.destination(name).await? else { return Ok(()) };
-        let notice = destination.stream.notice(self.cluster_clock.now().await?)?;
-        if destination.halted(notice.partition).await?.is_none() {
-            destination.stream.log(notice.partition).append(notice.message).await?;
-        }
-        Ok(())
+        let Some(notice) = destination.stream.notice(self.cluster_clock.now().await?)? else { return Ok(()) };
+        log(&destination, &notice).await.map(drop)
     }
+}
+
+/// Appends a batch, unless its partition has halted: no sequencer would ever read it there.
+async fn log(destination: &Destination, batch: &Batch) -> Result<PlacedBatch, Failure> {
+    if let Some(why) = destination.halted(batch.partition).await? {
+        return Err(Failure::Permanent(why));
+    }
+    let offset = destination.stream.log(batch.partition).append(batch.message.clone()).await?;
+    Ok(PlacedBatch { partition: batch.partition, offset, batch: batch.id })
+}
+
+fn task_failed(error: JoinError) -> Failure {
+    Failure::Transient(format!("the batch was not logged: {error}"))
 }

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::stream::{Micros, StreamId};
+use firstlight_model::stream::{Admission, Micros, StreamId};
 use firstlight_model::{Failure, JobId};
-use firstlight_storage::streams::{Stream, Streams};
+use firstlight_storage::streams::{PlacedBatch, Stream, Streams};
 use firstlight_transport::{Call, Exchange};
 use tokio::time::sleep;
 
@@ -24,33 +24,33 @@ const HEDGE_DELAY_IN_OVERLOAD: Duration = Duration::from_millis(2500);
 /// Longer than a lease, so that the check survives the replacement of a dead sequencer.
 const DEADLINE: Duration = Duration::from_secs(5);
 
-/// Whether the batch at `offset` is dropped because its key was first used with a different body.
+/// A sequencer's verdict on the `placed` batch.
 ///
-/// Two sequencers may differ on a batch that `is_overdue`, since one may no longer find its key. So only the stored
-/// decision is believed.
-pub(crate) async fn is_conflict(
+/// If it `needs_decision`, only the stored decision is believed. Two sequencers may differ on an overdue batch, since one may
+/// no longer find its key.
+pub(crate) async fn admission_of(
     membership: &Membership,
     exchange: &Exchange,
     stream: &Arc<Stream>,
-    partition: u32,
-    offset: u64,
+    placed: PlacedBatch,
     arrival: Micros,
-    is_overdue: bool,
-) -> Result<bool, Failure> {
+    needs_decision: bool,
+) -> Result<Admission, Failure> {
+    let partition = placed.partition;
     let from_sequencer = async {
         let sequencers = stream.id().place(stream.partitions(), &membership.members().ids_of_all_builds());
-        let request = encode(&PeerRequest::IsConflict { stream: stream.id(), partition, offset });
+        let request = encode(&PeerRequest::Admission { stream: stream.id(), placed });
         let reply = exchange.call(*sequencers.get(partition as usize)?, JobId(0), request).recv().await.ok()??;
-        decode::<bool>(&reply).ok()
+        decode::<Admission>(&reply).ok()
     };
     let from_decisions = async {
         sleep(if membership.is_store_overloaded() { HEDGE_DELAY_IN_OVERLOAD } else { HEDGE_DELAY }).await;
-        stream.is_conflict_as_decided(partition, offset, arrival).await
+        stream.admission_as_decided(placed, arrival).await
     };
     tokio::select! {
         // A failed call disables only this branch, which leaves the answer to the stored decisions.
-        Some(is_conflict) = from_sequencer, if !is_overdue => Ok(is_conflict),
-        is_conflict = from_decisions => is_conflict,
+        Some(admission) = from_sequencer, if !needs_decision => Ok(admission),
+        admission = from_decisions => admission,
         () = sleep(DEADLINE) => Err(Failure::Transient(format!(
             "partition {partition} of the stream {} has not yet checked the batch's key; send it again, with the same key",
             stream.name()
@@ -58,23 +58,17 @@ pub(crate) async fn is_conflict(
     }
 }
 
-/// Serves another node's [`is_conflict`], replying once this node's sequencer has read the batch.
-pub(crate) async fn tell_conflict(
-    streams: Arc<Streams>,
-    stream: StreamId,
-    partition: u32,
-    offset: u64,
-    mut call: Call,
-) {
+/// Serves another node's [`admission_of`], replying once this node's sequencer has read the batch.
+pub(crate) async fn tell_admission(streams: Arc<Streams>, stream: StreamId, placed: PlacedBatch, mut call: Call) {
     let read = async {
-        let stream = streams.get(stream).await.ok().filter(|stream| partition < stream.partitions())?;
-        stream.is_conflict_as_read(partition, offset).await
+        let stream = streams.get(stream).await.ok().filter(|stream| placed.partition < stream.partitions())?;
+        stream.admission_as_read(placed).await
     };
-    let is_conflict = tokio::select! {
-        is_conflict = read => is_conflict,
+    let admission = tokio::select! {
+        admission = read => admission,
         () = call.closed() => None,
     };
-    if let Some(is_conflict) = is_conflict {
-        call.reply(encode(&is_conflict)).await;
+    if let Some(admission) = admission {
+        call.reply(encode(&admission)).await;
     }
 }

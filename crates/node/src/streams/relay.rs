@@ -39,6 +39,8 @@ struct Reading {
     id: StreamId,
     revision: Revision,
     has_halted: bool,
+    /// By partition, the offset up to which it has been decided.
+    decided: Vec<u64>,
     /// Empty unless they were asked for.
     heads: Vec<Option<Head>>,
 }
@@ -48,12 +50,22 @@ pub(crate) struct Destination {
     pub(crate) stream: Arc<Stream>,
     /// Whether a relay has found no partition halted.
     is_running: bool,
+    /// By partition, the offset up to which a relay has found it decided. Empty if no relay was asked.
+    decided: Vec<u64>,
 }
 
 impl Destination {
     /// Why a partition has halted, if it had half a second before the batch came.
     pub(crate) async fn halted(&self, partition: u32) -> Result<Option<String>, Failure> {
-        if self.is_running { Ok(None) } else { self.stream.halted(partition).await }
+        if self.is_running { Ok(None) } else { Ok(self.stream.recent_progress(partition).await?.halted) }
+    }
+
+    /// The offset up to which a partition had been decided, at most half a second before the stream was looked up.
+    pub(crate) async fn decided_offset(&self, partition: u32) -> Result<u64, Failure> {
+        match self.decided.get(partition as usize) {
+            Some(&offset) => Ok(offset),
+            None => Ok(self.stream.recent_progress(partition).await?.position.offset),
+        }
     }
 }
 
@@ -73,9 +85,13 @@ impl Relays {
             && let Ok(stream) = self.streams.get(reading.id).await
             && stream.revision() >= reading.revision
         {
-            return Ok(Some(Destination { stream, is_running: !reading.has_halted }));
+            return Ok(Some(Destination { stream, is_running: !reading.has_halted, decided: reading.decided }));
         }
-        Ok(self.streams.for_ingest(name).await?.map(|stream| Destination { stream, is_running: false }))
+        Ok(self.streams.for_ingest(name).await?.map(|stream| Destination {
+            stream,
+            is_running: false,
+            decided: Vec::new(),
+        }))
     }
 
     /// Each partition's head, perhaps half a second old and without its decisions.
@@ -138,6 +154,7 @@ async fn read(streams: Arc<Streams>, name: String, wants_heads: bool) -> Result<
     let Some(stream) = streams.for_ingest(&name).await? else { return Ok(None) };
     let heads = stream.recent_heads().await?;
     let has_halted = heads.iter().flatten().any(|head| head.halted.is_some());
+    let decided = heads.iter().map(|head| head.as_ref().map_or(0, |head| head.position.offset)).collect();
     let heads = if wants_heads { heads.to_vec() } else { Vec::new() };
-    Ok(Some(Reading { id: stream.id(), revision: stream.revision(), has_halted, heads }))
+    Ok(Some(Reading { id: stream.id(), revision: stream.revision(), has_halted, decided, heads }))
 }

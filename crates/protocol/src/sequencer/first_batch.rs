@@ -81,6 +81,7 @@ impl Sequencer {
         }
         // The keys that have been admitted meanwhile belong to the open chunk, and stay for its decision.
         let to = Position { seq: from.seq + 1, watermark, ..from };
+        self.store_front(reached);
         self.head.record(Decision::plain(from, to, clock, self.head.revision));
         NextStep::StoreThenDecide
     }

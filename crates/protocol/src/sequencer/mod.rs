@@ -27,17 +27,19 @@
 mod first_batch;
 mod front;
 mod keys;
+mod tail;
 #[cfg(test)]
 mod tests;
 
 use firstlight_model::stream::{
-    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Head, LastRecord, Loss, MIN_TIME, Micros, Position,
-    Rules, TopicHistory, UnknownKeys,
+    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Fingerprint, Head, LastRecord, Loss, MIN_TIME, Micros,
+    Position, Rules, TopicHistory, UnknownKeys,
 };
 
 pub use self::first_batch::NextStep;
 use self::front::Front;
 use self::keys::{KEY_RETENTION, Keys};
+use self::tail::Tail;
 
 /// How long a partition is silent before it is probed, and the least time between probes.
 const PROBE_PERIOD: Micros = 500_000;
@@ -68,8 +70,8 @@ pub struct Sequencer {
     rules: Rules,
     head: Head,
     keys: Keys,
-    /// The offsets of the repeated batches in the chunk that is being read.
-    duplicates: Vec<u64>,
+    /// The repeated batches in the chunk that is being read, with their offsets.
+    duplicates: Vec<(u64, BatchId)>,
     /// Those of the duplicates whose key was first used with another body.
     conflicts: Vec<u64>,
     /// See [`Decision::unknown_schemas`].
@@ -87,6 +89,7 @@ pub struct Sequencer {
     /// When the partition may next be probed for silence.
     next_probe: Micros,
     front: Front,
+    tail: Tail,
     /// When the front began, while it has yet to be compared with other records. Until then it moves no watermark.
     unchecked_since: Option<Micros>,
     /// Whether that front rests on more than one batch, or on one that is a load of old records.
@@ -115,6 +118,7 @@ impl Sequencer {
         Sequencer {
             front: Front::at(if is_unchecked { least_on_record(&head) } else { front_of(&head, rules) }),
             unchecked_since: is_unchecked.then_some(head.heard),
+            tail: Tail::default(),
             is_corroborated: false,
             first_arrived: None,
             votes_against: 0,
@@ -172,6 +176,11 @@ impl Sequencer {
         self.unknown_schemas = schemas.to_vec();
     }
 
+    /// The chunk that is about to be decided ends with this `message`, or follows it and has none.
+    pub fn note_last_message(&mut self, message: Option<Fingerprint>) {
+        self.head.last_message = message;
+    }
+
     /// The time at which the message at `offset` may be taken to have arrived, if its broker's timestamp is earlier. It
     /// came after the last probe whose end it is past, so this is about now, unless it is in a backlog.
     pub fn presumed_arrival(&self, offset: u64) -> Micros {
@@ -201,7 +210,7 @@ impl Sequencer {
         self.may_have_overdue |= reached.saturating_sub(arrival) > APPEND_DELAY_MAX;
         self.latest_arrival = self.latest_arrival.max(arrival);
         let admission = self.keys.insert(batch, arrival);
-        self.duplicates.extend((admission != Admission::First).then_some(offset));
+        self.duplicates.extend((admission != Admission::First).then_some((offset, batch)));
         self.conflicts.extend((admission == Admission::Conflict).then_some(offset));
         admission
     }
@@ -215,7 +224,7 @@ impl Sequencer {
         if clock.saturating_sub(arrival) <= APPEND_DELAY_MAX {
             return self.admit(offset, batch, arrival);
         }
-        self.duplicates.push(offset);
+        self.duplicates.push((offset, batch));
         self.conflicts.push(offset);
         self.may_have_overdue = true;
         Admission::Conflict
@@ -278,7 +287,11 @@ impl Sequencer {
         let probe = self.confirmed.take_if(|&mut (_, end)| offset >= end).map(|(probe, _)| probe);
         self.has_doubts = probe.is_none() && (self.has_doubts || chunk.doubted.is_some());
         if let Some((&last, &median)) = chunk.times.last().zip(chunk.medians.last()) {
-            self.head.last_record = Some(LastRecord { arrived: self.arrival_of(chunk, clock), time: last.max(median) });
+            self.tail.extend(&chunk.times);
+            // The last record may be dated too early, and then most of its batch says so.
+            let corroborated = self.tail.corroborated(self.rules.lateness).max((median > last).then_some(median));
+            let arrived = self.arrival_of(chunk, clock);
+            self.head.last_record = Some(LastRecord { arrived, time: last.max(median), corroborated });
             self.weigh_first_batches(chunk, clock);
             self.front.follow(chunk, self.rules.lateness, clock.saturating_sub(self.active).clamp(0, SENDER_PAUSE));
         }
@@ -298,18 +311,19 @@ impl Sequencer {
             }
             bound = bound.max(probe.asked);
         }
+        self.store_front(self.checked_front().min(bound));
         to.watermark = to.watermark.max(self.checked_front().min(bound).saturating_sub(self.rules.lateness_at(bound)));
         if (to.offset, to.watermark) == (from.offset, from.watermark) {
             return None;
         }
 
-        let duplicates = std::mem::take(&mut self.duplicates);
+        let (duplicates, duplicate_batches) = self.duplicates.drain(..).unzip();
         let conflicts = std::mem::take(&mut self.conflicts);
         (self.latest_arrival, self.may_have_overdue, self.has_notice) = (MIN_TIME, false, false);
         let keys = self.keys.decide(from.seq, clock);
         let (times, unknown_schemas) = (chunk.whole_span(), std::mem::take(&mut self.unknown_schemas));
         let plain = Decision::plain(from, to, clock, self.head.revision);
-        let decision = Decision { times, duplicates, conflicts, keys, unknown_schemas, ..plain };
+        let decision = Decision { times, duplicates, duplicate_batches, conflicts, keys, unknown_schemas, ..plain };
         self.head.record(decision.clone());
         self.head.keys_from = self.keys.first_seq().unwrap_or(to.seq);
         self.head.keys_expired_before = Some(self.keys.expired_before());
@@ -351,14 +365,16 @@ impl Sequencer {
 
     /// The event time that a stream with this `front` is taken to have reached, after a `silence` of at least `idle`.
     ///
-    /// A sender of old records may only have paused. So by default the stream stays at its last record, until it has been
-    /// silent for as much longer as that record came too late.
+    /// A sender of old records may only have paused. So by default the stream stays at its last record, as far as others bear
+    /// that out, until it has been silent for as much longer as that record came too late.
     fn reached_after(&self, silence: Micros, front: Micros, others: &[Head]) -> Micros {
-        let last = others.iter().chain([&self.head]).filter_map(|head| head.last_record).max();
-        let Some(last) = last.filter(|_| self.rules.waits_for_old_records) else { return Micros::MAX };
-        let reached = front.max(last.time);
-        let too_late_by = last.arrived.saturating_sub(reached).saturating_sub(self.rules.lateness);
-        if silence - self.rules.idle < too_late_by { reached } else { Micros::MAX }
+        let lasts = || others.iter().chain([&self.head]).filter_map(|head| head.last_record);
+        let Some(last) = lasts().max().filter(|_| self.rules.waits_for_old_records) else { return Micros::MAX };
+        let too_late_by = last.arrived.saturating_sub(front.max(last.time)).saturating_sub(self.rules.lateness);
+        if silence - self.rules.idle >= too_late_by {
+            return Micros::MAX;
+        }
+        lasts().filter_map(|it| it.corroborated).map(|time| time.min(last.time)).fold(front, Micros::max)
     }
 
     /// A probe that only confirms the log's end, and makes no idle advance. One is due for each heartbeat. If the log
@@ -399,6 +415,11 @@ impl Sequencer {
         chunk.arrived.filter(|_| !self.rules.is_external).unwrap_or(clock)
     }
 
+    /// Notes in the head that the partition has `reached` an event time.
+    fn store_front(&mut self, reached: Micros) {
+        self.head.front = Some(front_of(&self.head, self.rules).max(reached)).filter(|&front| front > MIN_TIME);
+    }
+
     fn checked_front(&self) -> Micros {
         if self.unchecked_since.is_some() { MIN_TIME } else { self.front.time() }
     }
@@ -418,10 +439,10 @@ fn least_on_record(head: &Head) -> Micros {
     head.page.iter().filter_map(|decision| Some(decision.times?.0)).fold(head.position.greatest, Micros::min)
 }
 
-/// The front that a stored watermark vouches for.
+/// The front that a stored head vouches for.
 fn front_of(head: &Head, rules: Rules) -> Micros {
     match head.position.watermark {
         MIN_TIME => MIN_TIME,
-        watermark => watermark.saturating_add(rules.lateness),
+        watermark => watermark.saturating_add(rules.lateness).min(head.front.unwrap_or(Micros::MAX)),
     }
 }

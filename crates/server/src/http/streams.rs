@@ -239,10 +239,9 @@ pub(super) async fn ingest(
             StatusCode::GONE,
             "the batch was first sent too long ago to be sent again: it could count twice. See if it is stored",
         )),
-        Appended::TooManyLines(lines_max) => Err(Refused::new(
-            StatusCode::PAYLOAD_TOO_LARGE,
-            format!("with as many columns as {name} has, a batch may have {lines_max} lines; send fewer at a time"),
-        )),
+        Appended::TooLarge(why) => {
+            Err(Refused::new(StatusCode::PAYLOAD_TOO_LARGE, format!("{why}; send fewer lines at a time")))
+        }
         Appended::KeyReused => Err(Refused::new(
             StatusCode::CONFLICT,
             "that Idempotency-Key was used for another batch, so this one does not count; send it with a new key",

@@ -9,13 +9,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayData, AsArray, RecordBatch, StructArray, UnionArray};
-use arrow::datatypes::{DataType, Field, FieldRef, Float32Type, Float64Type};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, FieldRef, Float32Type, Float64Type, Int64Type};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow_avro::reader::{Decoder, DecoderMode, ReaderBuilder};
 use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaStore};
 use firstlight_model::Failure;
-use firstlight_model::stream::{MessageFormat, StreamDefinition};
+use firstlight_model::stream::{Decision, Decoding, MessageFormat, StreamDefinition};
 use serde_json::Value;
 
 use super::Stream;
@@ -62,6 +63,7 @@ pub(super) struct AvroMessages<'a, Tag> {
     /// The schemas that have been met, or `None` for one that the registry does not know.
     schemas: HashMap<SchemaId, Option<WriterSchema>>,
     is_replay: bool,
+    decoding: Decoding,
     waiting: Vec<(Tag, Vec<u8>)>,
     waiting_bytes: usize,
 }
@@ -73,13 +75,20 @@ struct WriterSchema {
 
 impl<'a, Tag> AvroMessages<'a, Tag> {
     pub(super) fn new(stream: &'a Stream) -> Self {
-        AvroMessages { stream, schemas: HashMap::new(), is_replay: false, waiting: Vec::new(), waiting_bytes: 0 }
+        AvroMessages {
+            stream,
+            schemas: HashMap::new(),
+            is_replay: false,
+            decoding: Decoding::CURRENT,
+            waiting: Vec::new(),
+            waiting_bytes: 0,
+        }
     }
 
-    /// Takes just these schemas to be unknown, whatever the registry says now.
-    pub(super) fn replay_with(&mut self, unknown: &[u32]) {
-        self.schemas.extend(unknown.iter().map(|&id| (Some(id), None)));
-        self.is_replay = true;
+    /// Decodes as `decision` did: by its rules, and with just its schemas unknown, whatever the registry says now.
+    pub(super) fn replay(&mut self, decision: &Decision) {
+        self.schemas.extend(decision.unknown_schemas.iter().map(|&id| (Some(id), None)));
+        (self.is_replay, self.decoding) = (true, decision.decoding);
     }
 
     pub(super) fn unknown_schemas(&self) -> Vec<u32> {
@@ -120,7 +129,7 @@ impl<'a, Tag> AvroMessages<'a, Tag> {
         let mut results = Vec::from_iter(waiting.iter().map(|_| None));
         for (id, (places, datums)) in by_schema {
             let decoded = match self.schemas.get_mut(&id).and_then(Option::as_mut) {
-                Some(schema) => schema.decode(&datums),
+                Some(schema) => schema.decode(&datums, self.decoding),
                 None => vec![Err(format!("the schema registry has no Avro schema {}", id.unwrap_or(0))); datums.len()],
             };
             places.into_iter().zip(decoded).for_each(|(place, result)| results[place] = Some(result));
@@ -157,12 +166,12 @@ pub(super) type Decoded<Tag> = (Tag, Vec<u8>, Result<Vec<u8>, String>);
 
 impl WriterSchema {
     /// A decoder cannot take back a bad record's values. So it is replaced, and each half of its batch is tried again.
-    fn decode(&mut self, datums: &[&[u8]]) -> Vec<Result<Vec<u8>, String>> {
+    fn decode(&mut self, datums: &[&[u8]], decoding: Decoding) -> Vec<Result<Vec<u8>, String>> {
         let decoder = match &mut self.decoder {
             Ok(decoder) => decoder,
             Err(why) => return vec![Err(why.clone()); datums.len()],
         };
-        let decoded = catch_unwind(AssertUnwindSafe(|| to_json(decoder, datums)));
+        let decoded = catch_unwind(AssertUnwindSafe(|| to_json(decoder, datums, decoding)));
         let why = match decoded {
             Ok(Ok(records)) => return records.into_iter().map(Ok).collect(),
             Ok(Err(error)) => error.to_string(),
@@ -171,7 +180,7 @@ impl WriterSchema {
         self.decoder = decoder_of(&self.text);
         match datums.split_at(datums.len() / 2) {
             ([], _) => vec![Err(format!("it is no Avro record of its schema ({why})"))],
-            (first, second) => [self.decode(first), self.decode(second)].concat(),
+            (first, second) => [self.decode(first, decoding), self.decode(second, decoding)].concat(),
         }
     }
 }
@@ -202,7 +211,7 @@ fn keep_uuids_as_text(schema: &mut Value) {
     }
 }
 
-fn to_json(decoder: &mut Decoder, datums: &[&[u8]]) -> Result<Vec<Vec<u8>>, ArrowError> {
+fn to_json(decoder: &mut Decoder, datums: &[&[u8]], decoding: Decoding) -> Result<Vec<Vec<u8>>, ArrowError> {
     let invalid = |why: &str| ArrowError::ParseError(why.to_owned());
     for datum in datums {
         if decoder.decode(datum)? < datum.len() {
@@ -212,7 +221,13 @@ fn to_json(decoder: &mut Decoder, datums: &[&[u8]]) -> Result<Vec<Vec<u8>>, Arro
     let batch = decoder.flush()?.filter(|batch: &RecordBatch| batch.num_rows() == datums.len());
     let records = StructArray::from(batch.ok_or_else(|| invalid("it is empty"))?);
     // Five bytes can be a list of two billion nulls.
-    if longest(&records.to_data()) > datums.iter().map(|datum| datum.len() + 1).sum() {
+    let items_max = datums.iter().map(|datum| datum.len() + 1);
+    let is_too_long = match decoding {
+        Decoding::ByBatch => longest(&records.to_data()) > items_max.sum(),
+        // A batch passes only if each of its messages would pass alone.
+        Decoding::ByMessage => zero_width_items(&records.to_data()) > items_max.min().unwrap_or(0),
+    };
+    if is_too_long {
         return Err(invalid("a list has more items than the message has bytes"));
     }
     let field = Arc::new(Field::new("record", records.data_type().clone(), false));
@@ -230,12 +245,31 @@ fn longest(array: &ArrayData) -> usize {
     array.child_data().iter().map(longest).fold(array.len(), usize::max)
 }
 
-/// Writes what Arrow's JSON lacks: a union as the value that it holds, and a float that is not finite as text.
+/// The most items in any one column of lists whose items take no bytes in Avro. A message's size bounds all other lists.
+fn zero_width_items(array: &ArrayData) -> usize {
+    let own = match array.data_type() {
+        DataType::List(item) if is_zero_width(item.data_type()) => array.child_data()[0].len(),
+        _ => 0,
+    };
+    array.child_data().iter().map(zero_width_items).fold(own, usize::max)
+}
+
+fn is_zero_width(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Struct(fields) => fields.iter().all(|field| is_zero_width(field.data_type())),
+        other => matches!(other, DataType::Null | DataType::FixedSizeBinary(0)),
+    }
+}
+
+/// Writes what Arrow's JSON lacks: a union as the value that it holds, and as text a float that is not finite or a time that
+/// is out of range.
 #[derive(Debug)]
 struct AvroValues;
 
 static WITH_NULLS: LazyLock<EncoderOptions> =
     LazyLock::new(|| EncoderOptions::default().with_encoder_factory(Arc::new(AvroValues)).with_explicit_nulls(true));
+
+static PLAIN: LazyLock<EncoderOptions> = LazyLock::new(EncoderOptions::default);
 
 struct EncodeWith<Encode>(Encode);
 
@@ -268,6 +302,10 @@ impl EncoderFactory for AvroValues {
                 let values = array.as_primitive::<Float64Type>();
                 Box::new(EncodeWith(move |row, json: &mut _| float(values.value(row), json)))
             }
+            DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => {
+                time_encoder(field, array, unit.to_string())?
+            }
+            DataType::Date32 => time_encoder(field, array, "days".to_owned())?,
             // A record's null is as good as no field, but a map's key is data.
             DataType::Map(..) if !options.explicit_nulls() => return make_encoder(field, array, &WITH_NULLS).map(Some),
             DataType::Union(fields, _) => {
@@ -283,4 +321,22 @@ impl EncoderFactory for AvroValues {
         };
         Ok(Some(NullableEncoder::new(encoder, array.logical_nulls())))
     }
+}
+
+/// Arrow's encoder cannot fail, so it writes its error in place of a time that is out of range. This writes the number, with
+/// its `unit` so that `--epoch` cannot give it another.
+fn time_encoder<'a>(
+    field: &'a FieldRef,
+    array: &'a dyn Array,
+    unit: String,
+) -> Result<Box<dyn Encoder + 'a>, ArrowError> {
+    let (mut plain, numbers) = (make_encoder(field, array, &PLAIN)?, cast(array, &DataType::Int64)?);
+    Ok(Box::new(EncodeWith(move |row, json: &mut Vec<u8>| {
+        let start = json.len();
+        plain.encode(row, json);
+        if json[start..].starts_with(b"\"ERROR") {
+            json.truncate(start);
+            json.extend(format!("\"{} {unit}\"", numbers.as_primitive::<Int64Type>().value(row)).bytes());
+        }
+    })))
 }

@@ -19,7 +19,7 @@ use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::{Buf, BufMut, Bytes};
 use firstlight_model::Failure;
 use firstlight_model::stream::{BatchId, Ingested, Micros, Rejection, UnknownKeys};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::log::MESSAGE_BYTES_MAX;
 use super::{Message, Stream, sparse};
@@ -34,20 +34,58 @@ const VERSION_WITHOUT_UNKNOWN_KEYS: u8 = 2;
 const AWAITS_VERDICT: u8 = 1;
 
 /// Each rejected line is reported and logged with an explanation, so a limit on the body's size would not bound either.
-const REJECTED_LINES_MAX: usize = 100_000;
+pub(super) const REJECTED_LINES_MAX: usize = 100_000;
 
 /// The most that a batch's rows may take, apart from their text. A missing value takes its column's full width, so a
 /// limit on the body's size does not bound this.
-const FIXED_BYTES_MAX: usize = 64 << 20;
+pub(super) const FIXED_BYTES_MAX: usize = 64 << 20;
 
 /// A batch that has been parsed, and is ready to be appended.
 pub struct Batch {
+    /// The digests of its key and its body.
+    pub id: BatchId,
     /// The partition that the batch's key hashes to.
     pub partition: u32,
     /// The message to append to that partition.
     pub message: Bytes,
     /// The reply to send once the append is durable.
     pub reply: Ingested,
+}
+
+/// Why lines cannot be a batch.
+#[derive(Debug)]
+pub enum Unfit {
+    /// Fewer lines could be. This says which limit these are over.
+    TooLarge(String),
+    /// Any other reason.
+    Failed(Failure),
+}
+
+/// The records among `lines`, each with its line's number.
+pub(super) fn records_of(lines: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    let mut start = 0;
+    let ends = memchr::memchr_iter(b'\n', lines).chain([lines.len()]);
+    let trimmed = ends.map(move |end| lines[std::mem::replace(&mut start, end + 1)..end].trim_ascii());
+    (1..).zip(trimmed).filter(|(_, record)| !record.is_empty())
+}
+
+/// The most records that one batch with these `columns` may have.
+pub(super) fn records_max(columns: &Schema) -> usize {
+    (FIXED_BYTES_MAX / sparse::row_bytes(columns)).max(1)
+}
+
+/// A rejected record as text, with each byte that is not UTF-8 written like `\xFC`.
+pub(super) fn escape_invalid_utf8(record: &[u8]) -> String {
+    let mut text = String::with_capacity(record.len());
+    for chunk in record.utf8_chunks() {
+        text.push_str(chunk.valid());
+        text.extend(chunk.invalid().iter().map(|byte| format!("\\x{byte:02X}")));
+    }
+    text
+}
+
+pub(super) fn line_count(lines: &[u8]) -> usize {
+    memchr::memchr_iter(b'\n', lines.trim_ascii_end()).count() + 1
 }
 
 /// A batch decoded from the log.
@@ -60,44 +98,48 @@ pub(super) struct LoggedBatch {
 }
 
 impl Stream {
-    /// The most records that one batch may have.
-    pub fn batch_records_max(&self) -> usize {
-        (FIXED_BYTES_MAX / sparse::row_bytes(&self.declared)).max(1)
-    }
-
     /// Parses JSON lines that arrived at `arrival` under the idempotency key `key`. Blank lines are not records.
     ///
     /// An empty `key` is none, and the batch gets a random one. A client's resend then counts again, but a duplicate
     /// made by the log's own retries is still dropped.
-    pub fn parse(&self, key: &[u8], arrival: Micros, lines: &[u8]) -> Result<Batch, Failure> {
+    pub fn parse(&self, key: &[u8], arrival: Micros, lines: &[u8]) -> Result<Batch, Unfit> {
+        let (name, lines_max) = (self.name(), records_max(&self.declared));
         if let Some(topic) = &self.definition().topic {
-            return Err(Failure::Permanent(format!(
-                "the stream {} reads the topic {topic}: send to that",
-                self.name()
+            let why = format!("the stream {name} reads the topic {topic}: send to that");
+            return Err(Unfit::Failed(Failure::Permanent(why)));
+        } else if line_count(lines) > lines_max {
+            return Err(Unfit::TooLarge(format!(
+                "with as many columns as {name} has, a batch may have {lines_max} lines"
             )));
         }
-        let too_large = || Failure::Permanent("the batch is too large to log: send fewer lines at a time".to_owned());
+        let body = self.body_digest(lines).map_err(Unfit::Failed)?;
+        let id = BatchId { key: if key.is_empty() { rand::random() } else { xxh3_128(key) }, body };
+        self.encode_batch(id, !key.is_empty(), arrival, lines)
+    }
+
+    pub(super) fn encode_batch(
+        &self,
+        id: BatchId,
+        has_key: bool,
+        arrival: Micros,
+        lines: &[u8],
+    ) -> Result<Batch, Unfit> {
+        let too_large = || Unfit::TooLarge("the batch is too large to log".to_owned());
         let (mut columns, mut rejected) = (self.parser(), Vec::new());
-        let mut start = 0;
-        for (end, line) in memchr::memchr_iter(b'\n', lines).chain([lines.len()]).zip(1..) {
-            let record = lines[std::mem::replace(&mut start, end + 1)..end].trim_ascii();
-            if let Some(Err(why)) = (!record.is_empty()).then(|| columns.push(record)) {
-                rejected.push((Rejection { line, why }, String::from_utf8_lossy(record).into_owned()));
+        for (line, record) in records_of(lines) {
+            if let Err(why) = columns.push(record) {
+                rejected.push((Rejection { line, why }, escape_invalid_utf8(record)));
             }
             if rejected.len() > REJECTED_LINES_MAX || columns.nested_bytes() > FIXED_BYTES_MAX {
                 return Err(too_large());
             }
         }
 
-        let (has_key, accepted) = (!key.is_empty(), columns.rows() as u64);
-        let key = if has_key { xxh3_128(key) } else { rand::random() };
         let mut message = vec![VERSION];
-        message.put_u128_le(key);
-        // The same lines in another unit are another body. As a repeat, they would be reported as accepted, and left out.
-        let unit = self.definition().epoch.filter(|_| columns.has_used_epoch());
-        message.put_u64_le(xxh3_64(lines) ^ unit.map_or(0, |unit| unit as u64 + 1));
+        message.put_u128_le(id.key);
+        message.put_u64_le(id.body);
         message.put_i64_le(arrival);
-        let unknown_keys = columns.unknown_keys().clone();
+        let (accepted, unknown_keys) = (columns.rows() as u64, columns.unknown_keys().clone());
         let message = postcard::to_extend(&(&rejected, &unknown_keys), message).expect("plain data always serialises");
         let write = || {
             let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::LZ4_FRAME))?;
@@ -105,7 +147,8 @@ impl Stream {
             writer.write(&RecordBatch::try_new(self.logged.clone(), columns.finish()?)?)?;
             writer.into_inner()
         };
-        let mut message = write().map_err(|error| Failure::Permanent(format!("cannot log the batch: {error}")))?;
+        let unwritable = |error| Unfit::Failed(Failure::Permanent(format!("cannot log the batch: {error}")));
+        let mut message = write().map_err(unwritable)?;
         message.extend(has_key.then_some(AWAITS_VERDICT));
         if message.len() > MESSAGE_BYTES_MAX {
             return Err(too_large());
@@ -113,17 +156,22 @@ impl Stream {
         let rejected = rejected.into_iter().map(|(rejection, _)| rejection).collect();
         let reply = Ingested { accepted, rejected, unknown_keys };
         // A retry has the same key, so it goes to the same partition, whose sequencer drops it as a duplicate.
-        Ok(Batch { partition: (key % u128::from(self.partitions())) as u32, message: message.into(), reply })
+        Ok(Batch { id, partition: (id.key % u128::from(self.partitions())) as u32, message: message.into(), reply })
     }
 
-    /// A [`BatchId::NOTICE`], for a partition chosen at random.
-    pub fn notice(&self, arrival: Micros) -> Result<Batch, Failure> {
-        let empty = self.parse(b"", arrival, b"")?;
-        let mut message = empty.message.to_vec();
-        let mut header = &mut message[1..];
-        header.put_u128_le(BatchId::NOTICE.key);
-        header.put_u64_le(BatchId::NOTICE.body);
-        Ok(Batch { message: message.into(), ..empty })
+    /// A batch with no lines.
+    pub(super) fn empty_batch(&self, id: BatchId, has_key: bool, arrival: Micros) -> Result<Batch, Failure> {
+        self.encode_batch(id, has_key, arrival, b"").map_err(|unfit| match unfit {
+            Unfit::TooLarge(why) => Failure::Permanent(why),
+            Unfit::Failed(failure) => failure,
+        })
+    }
+
+    /// A [`BatchId::NOTICE`], for a partition chosen at random. `None` for an existing topic, which is never written to.
+    pub fn notice(&self, arrival: Micros) -> Result<Option<Batch>, Failure> {
+        let notice = self.empty_batch(BatchId::NOTICE, false, arrival)?;
+        let partition = rand::random_range(0..self.partitions());
+        Ok(self.definition().topic.is_none().then_some(Batch { partition, ..notice }))
     }
 
     /// Reads a batch's identity and arrival time from its header. `None` if the message is not one of our batches.

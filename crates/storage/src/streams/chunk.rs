@@ -18,7 +18,7 @@ use firstlight_model::stream::{
 };
 
 use super::avro::{AvroMessages, without_header};
-use super::batch::LoggedBatch;
+use super::batch::{LoggedBatch, escape_invalid_utf8};
 use super::chunk_rows::{ChunkRows, REJECTED};
 use super::log::Stamp;
 use super::{Message, Stream, sparse};
@@ -101,7 +101,7 @@ impl ChunkBuilder<'_> {
     /// Starts the chunk of a `decision` again. `stream` must be at that decision's revision.
     pub(super) fn replaying<'a>(stream: &'a Stream, decision: &Decision) -> ChunkBuilder<'a> {
         let mut builder = ChunkBuilder::new(stream);
-        builder.avro.iter_mut().for_each(|avro| avro.replay_with(&decision.unknown_schemas));
+        builder.avro.iter_mut().for_each(|avro| avro.replay(decision));
         builder
     }
 
@@ -218,7 +218,7 @@ impl ChunkBuilder<'_> {
         let nested_bytes = self.records.nested_bytes();
         match self.records.push(json) {
             Ok(()) => self.count(envelope.arrival, 1, envelope.presumed_arrival),
-            Err(why) => self.reject(envelope, String::from_utf8_lossy(json).into_owned(), why),
+            Err(why) => self.reject(envelope, escape_invalid_utf8(json), why),
         }
         self.bytes += json.len().max(self.row_bytes).max(self.records.nested_bytes() - nested_bytes);
     }

@@ -70,7 +70,7 @@ impl Stream {
                     return Ok(KeySearch::Absent);
                 }
                 if let Some(&first) = decision.keys.iter().find(|batch| batch.key == key) {
-                    return Ok(KeySearch::Found(first));
+                    return Ok(KeySearch::Found(first, decision.revision));
                 }
             }
         }

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use firstlight_model::stream::{Decision, MIN_TIME, Micros, PAGE_DECISIONS, Pins, Position, StreamId, micros};
+use firstlight_model::stream::{
+    Decision, MIN_TIME, Micros, PAGE_DECISIONS, PartitionPin, Pins, Position, StreamId, micros,
+};
 use firstlight_model::{Failure, JobId};
 use futures::future::try_join_all;
 
@@ -27,10 +29,13 @@ pub struct Start {
 
 impl Stream {
     /// Pins the latest start from which a query sees every record that is on time and not before `time`.
-    pub async fn pin_from(&self, holder: JobId, time: Micros) -> Result<Start, Failure> {
+    pub async fn pin_from(&self, holder: JobId, name: Option<&str>, time: Micros) -> Result<Start, Failure> {
         // Pin all that is left while searching, but never lower an existing pin: a query that was submitted twice may
         // be running already.
-        let hold = |pins: &mut Pins| Ok(pins.hold_all(holder));
+        let hold = |pins: &mut Pins| {
+            pins.names.extend(name.map(|name| (holder, name.to_lowercase())));
+            Ok(pins.hold_all(holder))
+        };
         let (floors, heads) = (self.change_pins(hold).await?, self.heads().await?);
         let searches = (0..).zip(floors).zip(heads).map(|((partition, floor), head)| {
             let floor = floor.max(head.map_or(0, |head| head.unbroken_from));
@@ -43,21 +48,36 @@ impl Stream {
 
     /// Releases the holder's pins on each partition's decisions before `seqs`.
     pub async fn advance_pin(&self, holder: JobId, seqs: &[u64]) -> Result<(), Failure> {
-        let advance = |pins: &mut Pins| {
-            pins.advance(holder, seqs);
-            Ok(())
-        };
-        self.change_pins(advance).await
+        self.edit_pins(|pins| pins.advance(holder, seqs)).await
     }
 
     /// Releases the holder's pins.
     pub async fn unpin(&self, holder: JobId) -> Result<(), Failure> {
-        self.change_pins(|pins| Ok(pins.held.remove(&holder))).await.map(drop)
+        self.edit_pins(|pins| pins.remove(holder)).await
     }
 
-    /// The jobs that hold pins.
+    /// Keeps the pins of a holder that has ended, until it is submitted again.
+    pub async fn orphan_pin(&self, holder: JobId) -> Result<(), Failure> {
+        self.edit_pins(|pins| pins.orphan(holder)).await
+    }
+
+    /// See [`Pins::age_orphans`]. No job can be submitted again while a partition is halted, so that time does not count.
+    pub async fn age_orphans(&self, elapsed: Duration, is_running: impl Fn(JobId) -> bool) -> Result<(), Failure> {
+        if self.pins().await?.orphans.is_empty() || self.has_halted().await? {
+            return Ok(());
+        }
+        self.edit_pins(|pins| pins.age_orphans(elapsed, &is_running)).await
+    }
+
+    /// Whether any partition is halted.
+    pub async fn has_halted(&self) -> Result<bool, Failure> {
+        Ok(self.heads().await?.iter().flatten().any(|head| head.halted.is_some()))
+    }
+
+    /// The jobs that hold pins, other than orphans.
     pub async fn holders(&self) -> Result<Vec<JobId>, Failure> {
-        Ok(self.pins().await?.held.into_keys().collect())
+        let Pins { held, orphans, .. } = self.pins().await?;
+        Ok(held.into_keys().filter(|holder| !orphans.contains_key(holder)).collect())
     }
 
     /// Deletes the decisions before `table_seq`, which are in the table, if they are older than the stream's history,
@@ -129,7 +149,20 @@ impl Stream {
         self.stores.meta.put_if(&key_of(self.id()), None, encode(&pins)).await.map(drop)
     }
 
-    async fn pins(&self) -> Result<Pins, Failure> {
+    /// See [`Pins::recover`].
+    pub(super) async fn restore_pins(&self, checkpointed: &[Vec<PartitionPin>]) -> Result<(), Failure> {
+        self.edit_pins(|pins| pins.recover(checkpointed)).await
+    }
+
+    async fn edit_pins(&self, edit: impl Fn(&mut Pins)) -> Result<(), Failure> {
+        let change = |pins: &mut Pins| {
+            edit(pins);
+            Ok(())
+        };
+        self.change_pins(change).await
+    }
+
+    pub(super) async fn pins(&self) -> Result<Pins, Failure> {
         let stored = self.stores.meta.get(&key_of(self.id())).await?;
         let mut pins = stored.map_or_else(|| Ok(Pins::default()), |stored| decode(&stored.value))?;
         pins.widen_to(self.partitions());

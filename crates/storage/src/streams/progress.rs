@@ -50,7 +50,7 @@ pub(super) struct PartitionView {
     /// Until when there is no need to poll.
     fresh_until: Mutex<Option<Instant>>,
     is_polled: AtomicBool,
-    halt_check: SharedRead<()>,
+    head_read: SharedRead<()>,
     /// The log reader for queries that map the partition on this node while another sequences it.
     pub(super) replay: Mutex<Replay>,
     pub(super) replay_backoff: ReaderBackoff,
@@ -69,7 +69,7 @@ impl Default for PartitionView {
             proposal: Mutex::default(),
             fresh_until: Mutex::default(),
             is_polled: AtomicBool::new(false),
-            halt_check: SharedRead::default(),
+            head_read: SharedRead::default(),
             replay: Mutex::default(),
             replay_backoff: ReaderBackoff::default(),
         }
@@ -112,12 +112,11 @@ impl Stream {
         receiver
     }
 
-    /// Why a partition has halted, if it has. Callers share reads, so a halt on another node may take half a second to
-    /// show.
-    pub async fn halted(&self, partition: u32) -> Result<Option<String>, Failure> {
+    /// How far a partition has got. Callers share reads, so a change on another node may take half a second to show.
+    pub async fn recent_progress(&self, partition: u32) -> Result<SequencingProgress, Failure> {
         let view = &self.state_of(partition).view;
-        view.halt_check.get(LEASE, async { self.head(partition).await.map(drop) }).await?;
-        Ok(view.progress.borrow().halted.clone())
+        view.head_read.get(LEASE, async { self.head(partition).await.map(drop) }).await?;
+        Ok(view.progress.borrow().clone())
     }
 
     /// Has etcd send this node each change of a head, until the handle is dropped. For a node that watches every partition,

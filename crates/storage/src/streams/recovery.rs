@@ -3,7 +3,7 @@
 //! ```text
 //! streams/ID/NAME.definition                 the stream's entry
 //! streams/ID/revisions/REVISION              each of its revisions, of which the last counts
-//! streams/ID/checkpoints/PARTITION/SERIAL    a manifest, and the head as it was just before that was written
+//! streams/ID/checkpoints/PARTITION/SERIAL    a manifest, with the head, the pins and the retention's clock from just before
 //! ```
 //!
 //! Invariant: **nothing that a partition's latest checkpoint needs is deleted**: not its files, nor its decisions, nor
@@ -13,8 +13,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use firstlight_model::Failure;
-use firstlight_model::stream::{Head, PAGE_DECISIONS, StreamId};
+use firstlight_model::stream::retention::RetentionClock;
+use firstlight_model::stream::{Head, PAGE_DECISIONS, PartitionPin, StreamId};
+use firstlight_model::{Failure, JobId, stored};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +27,25 @@ use super::{DROPPED_PREFIX, LEASE_EXPIRY, Stream, StreamEntry, Streams, decode, 
 pub(super) struct Checkpoint {
     pub(super) manifest: Manifest,
     pub(super) head: Option<Head>,
+    /// `None` if they are not known.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub(super) pins: Option<Vec<PartitionPin>>,
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub(super) clock: Option<RetentionClock>,
 }
 
 impl Checkpoint {
+    /// If the pins are not known, some job may need everything.
+    fn recovered_pins(&self) -> Vec<PartitionPin> {
+        self.pins.clone().unwrap_or_else(|| vec![PartitionPin { holder: JobId(0), name: None, seq: 0 }])
+    }
+
+    /// Without a clock, no time is known to have passed since the oldest part was stored.
+    fn recovered_clock(&self) -> Option<RetentionClock> {
+        let oldest = self.manifest.parts.iter().flatten().filter_map(|part| Some(part.stored?.1)).min();
+        self.clock.clone().or(oldest.map(RetentionClock::starting_at))
+    }
+
     /// The first decision that a recovery would read.
     pub(super) fn first_needed(&self) -> u64 {
         self.head.as_ref().map_or(0, |head| head.keys_from.min(self.manifest.position.seq))
@@ -75,9 +92,12 @@ impl Streams {
             }
             let expired = Vec::from_iter(checkpoints.iter().map(|it| it.manifest.expired_records()));
             // Each write is conditional, so a recovery that is slow cannot undo the work that followed a quicker one.
-            for (partition, Checkpoint { manifest, head }) in (0..).zip(checkpoints) {
+            for (partition, checkpoint @ Checkpoint { manifest, head, .. }) in (0..).zip(&checkpoints) {
+                if let Some(clock) = checkpoint.recovered_clock().filter(|_| entry.definition.retention.is_some()) {
+                    _ = meta.put_if(&stream.clock_key(partition), None, encode(&clock)).await?;
+                }
                 if let Some(head) = head {
-                    _ = meta.put_if(&stream.head_key(partition), None, encode(&head)).await?;
+                    _ = meta.put_if(&stream.head_key(partition), None, encode(head)).await?;
                 }
                 _ = meta.put_if(&stream.manifest_key(partition), None, manifest.encode(0)).await?;
             }
@@ -89,6 +109,7 @@ impl Streams {
                     released => _ = released?,
                 }
             }
+            stream.restore_pins(&Vec::from_iter(checkpoints.iter().map(Checkpoint::recovered_pins))).await?;
             tokio::time::sleep(LEASE_EXPIRY).await;
             _ = meta.put_if(&key_of(name), Some(reservation), encode(&entry)).await?;
         }

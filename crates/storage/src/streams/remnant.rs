@@ -13,23 +13,37 @@ use firstlight_model::stream::Decision;
 
 use super::{ChunkBuilder, Stream};
 
+/// What a range holds, if that is no longer its whole chunk.
+pub(super) enum Remains {
+    /// Some of the chunk's records, in order, and no others.
+    Remnant,
+    /// A message that the chunk did not have. Compaction only removes messages, so the range was written anew.
+    Foreign,
+    /// No record, or records that the table is unable to vouch for.
+    Unknown,
+}
+
 impl Stream {
-    /// Whether `now`, which has read the range of `decision`, holds some of the chunk's records, in order, and no others.
-    /// It is false if the table does not have the chunk.
-    pub(super) fn is_remnant(&self, partition: u32, decision: &Decision, now: ChunkBuilder) -> Result<bool, Failure> {
+    /// Compares `now`, which has read the range of `decision`, with what the table has of that chunk.
+    pub(super) fn remains(&self, partition: u32, decision: &Decision, now: ChunkBuilder) -> Result<Remains, Failure> {
         let Decision { from, to, clock, .. } = decision;
         let (rows, reached, _) = now.finish(*from, *clock)?;
-        let is_smaller = reached.counts.rows() <= to.counts.rows() && reached.counts.rejected <= to.counts.rejected;
-        if !is_smaller || reached.counts.rows() == from.counts.rows() || reached.counts == to.counts {
-            return Ok(false);
+        if reached.counts.rows() > to.counts.rows() || reached.counts.rejected > to.counts.rejected {
+            return Ok(Remains::Foreign);
+        } else if reached.counts.rows() == from.counts.rows() {
+            return Ok(Remains::Unknown);
         }
         let columns = Vec::from_iter(0..self.declared.fields().len());
         let tabled = match self.read_from_table(partition, from.counts.rows()..to.counts.rows(), &columns) {
-            Ok(None) | Err(Failure::Permanent(_)) => return Ok(false),
+            Ok(None) | Err(Failure::Permanent(_)) => return Ok(Remains::Unknown),
             Ok(Some(tabled)) => tabled,
             Err(failure) => return Err(failure),
         };
-        Ok(is_subsequence(&self.declared, &rows.project(self, &columns)?, &tabled).unwrap_or(false))
+        Ok(match is_subsequence(&self.declared, &rows.project(self, &columns)?, &tabled) {
+            Ok(true) => Remains::Remnant,
+            Ok(false) => Remains::Foreign,
+            Err(_) => Remains::Unknown,
+        })
     }
 }
 

@@ -147,7 +147,7 @@ impl Stream {
                     return Err(Failure::Permanent(self.rewritten(decision)));
                 }
                 backoff.on_timeout();
-                return Err(Failure::Transient(format!("the log of the stream {} does not answer", self.name())));
+                return Err(self.log_is_silent());
             }
         }
         backoff.on_progress();

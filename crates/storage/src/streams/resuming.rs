@@ -3,7 +3,7 @@
 //! A resumption is a revision of the stream. Each halted partition's new sequencer fences the table's writer, and then
 //! stores one decision that carries the partition over the loss, from where its *table* ends.
 //!
-//! Invariant: no record reaches the table twice, and none that the log still holds is passed over, unless the topic was
+//! Invariant: no record reaches the table twice, and none that the log still holds is passed over, unless an existing topic was
 //! written anew below the offset that had been reached. If the table's rows no longer match the earlier chunks, that
 //! decision is a break.
 
@@ -106,6 +106,7 @@ impl Stream {
             let (salvaged, batches) = Salvage::recount(self.clone(), partition, head, tabled, clock)?;
             is_break = progress.account(&mut decision, salvaged, &batches);
             runtime.block_on(self.pad_log(partition, offset.saturating_sub(end)))?;
+            self.append_strays(partition, head, tabled, first..end)?;
             offset
         };
 

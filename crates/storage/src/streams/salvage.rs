@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 use firstlight_model::stream::salvage::SalvageFilter;
-use firstlight_model::stream::{BatchId, Head, Micros, PAGE_DECISIONS, Position};
+use firstlight_model::stream::{BatchId, Decision, Head, Micros, PAGE_DECISIONS, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{ChunkBuilder, ChunkRows, Stream, TableWriter, decode, encode};
@@ -65,7 +65,7 @@ impl Salvage {
         let (mut salvage, mut reached) = (Salvage::new(stream.clone(), partition, head, start, &[])?, start.offset);
         while salvage.next_before(tabled.offset, clock)?.is_some() {
             if std::mem::replace(&mut reached, salvage.position.offset) == salvage.position.offset {
-                return Err(Failure::Transient(format!("the log of the stream {} does not answer", stream.name())));
+                return Err(stream.log_is_silent());
             }
         }
         batches.extend(salvage.taken.into_iter().map(|(_, batch)| batch));
@@ -79,14 +79,7 @@ impl Salvage {
         tabled: Position,
         salvaged: &[BatchId],
     ) -> Result<Salvage, Failure> {
-        let (mut decisions, runtime) = (head.page.clone(), &stream.stores.runtime);
-        let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
-        for page in head.keys_from.min(tabled.seq) / PAGE_DECISIONS..last_page {
-            match runtime.block_on(stream.page(partition, page)) {
-                Err(Failure::Permanent(_lost)) => {}
-                page => decisions.extend_from_slice(&page?),
-            }
-        }
+        let decisions = remembered_decisions(&stream, partition, head, tabled)?;
         Ok(Salvage {
             tabled_offset: tabled.offset,
             position: Position { offset: tabled.offset.min(head.position.offset), ..tabled },
@@ -146,6 +139,24 @@ impl Salvage {
         *position = Position { offset, ..classified };
         Ok(Some((rows, offset.max(*tabled_offset))))
     }
+}
+
+/// The decisions whose keys are remembered or whose chunks are not `tabled`, as far as they are not lost, in no order.
+pub(super) fn remembered_decisions(
+    stream: &Stream,
+    partition: u32,
+    head: &Head,
+    tabled: Position,
+) -> Result<Vec<Decision>, Failure> {
+    let (mut decisions, runtime) = (head.page.clone(), &stream.stores.runtime);
+    let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
+    for page in head.keys_from.min(tabled.seq) / PAGE_DECISIONS..last_page {
+        match runtime.block_on(stream.page(partition, page)) {
+            Err(Failure::Permanent(_lost)) => {}
+            page => decisions.extend_from_slice(&page?),
+        }
+    }
+    Ok(decisions)
 }
 
 /// Each halt has a folder of its own.

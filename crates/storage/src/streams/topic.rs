@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 
 use super::Stream;
 use super::log::{Description, RESUME_ADVICE, Topic};
+use super::remnant::Remains;
 use crate::objects;
 
 const INSPECTION_TIMEOUT: Duration = Duration::from_millis(700);
@@ -138,9 +139,11 @@ impl Stream {
         // Compaction changes old offsets too, and skips nothing new.
         let (logs, topic) = (self.log_store.clone(), Topic::of(&self.entry).name);
         let may_be_compacted = objects::wait(async move { logs.backend().inspect(&topic).await })?.may_be_compacted();
-        if may_be_compacted || held.map_or(Ok(false), |held| decided.is_remnant(partition, last, held))? {
-            return Ok(None);
+        match held.map_or(Ok(Remains::Unknown), |held| decided.remains(partition, last, held)) {
+            Ok(Remains::Remnant) => Ok(None),
+            Ok(Remains::Unknown) | Err(_) if may_be_compacted => Ok(None),
+            Err(failure) => Err(failure),
+            Ok(_) => Ok(is_held(last, bounds()?).then(|| format!("{why}. {RESUME_ADVICE}"))),
         }
-        Ok(is_held(last, bounds()?).then(|| format!("{why}. {RESUME_ADVICE}")))
     }
 }

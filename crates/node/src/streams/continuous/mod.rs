@@ -39,10 +39,12 @@ pub(crate) struct ContinuousPlanner {
     pub(crate) cluster_clock: ClusterClock,
 }
 
-/// Removes an ended job's pin on its stream, so that the history which only this job needed can be deleted.
+/// Removes an ended job's pin on its stream, so that the history which only this job needed can be deleted. A job
+/// that ended because its stream halted is to be submitted again, so its pin waits for that.
 pub(crate) async fn release(streams: &Streams, job: JobId, plan: &Plan) -> Result<(), Failure> {
     let Some(continuous) = &plan.continuous else { return Ok(()) };
     match streams.get(continuous.stream).await {
+        Ok(stream) if stream.has_halted().await? => stream.orphan_pin(job).await,
         Ok(stream) => stream.unpin(job).await,
         Err(Failure::Permanent(_dropped)) => Ok(()),
         Err(failure) => Err(failure),

@@ -83,7 +83,7 @@ impl ContinuousPlanner {
         };
         let mut first_open = windowing.first_open_at(time.unwrap_or(MIN_TIME));
         let first_start = windowing.bounds(first_open).start;
-        let start = stream.pin_from(job, first_start).await?;
+        let start = stream.pin_from(job, options.name.as_deref(), first_start).await?;
         // The history does not reach back that far. Skip to the first complete window, or refuse if the user asked for
         // a specific time.
         if start.complete_from > first_start {

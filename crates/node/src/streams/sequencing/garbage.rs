@@ -50,6 +50,7 @@ impl Sequencing {
     async fn unpin_abandoned(&self, first_seen: &mut HashMap<(StreamId, JobId), Instant>) -> Result<(), Failure> {
         let (running, mut unused) = (self.records.hints().await?, Vec::new());
         for stream in self.streams.list().await? {
+            stream.age_orphans(PERIOD, |job| running.contains_key(&job)).await?;
             let holders = stream.holders().await?.into_iter();
             unused.extend(holders.filter(|job| !running.contains_key(job)).map(|job| (stream.id(), job)));
         }

@@ -9,10 +9,10 @@
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Admission, BatchId, Head, KeySearch, Micros, Position};
+use firstlight_model::stream::{Admission, BatchId, Fingerprint, Head, KeySearch, Micros, Position};
 use firstlight_protocol::{NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
-use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Message, Reader, TopicChange};
+use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Continuity, Message, PlacedBatch, Reader, TopicChange};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::partition::OwnedPartition;
@@ -34,13 +34,12 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
     if sequencer.head().halted.is_some() {
         return Ok(());
     }
-    let reader = owned.stream.log(owned.partition).reader(sequencer.head().position.offset)?;
-
     let mut driver = SequencerDriver {
         owned,
+        last_message: sequencer.head().last_message,
         sequencer,
         version,
-        reader,
+        reader: None,
         survey: None,
         open_chunk: None,
         probing: None,
@@ -48,13 +47,6 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         last_progress: Instant::now(),
     };
     driver.check_topic()?;
-    // A reader that sees its log cut short fails, so that case comes through here too.
-    if owned.stream.definition().topic.is_some()
-        && let ranges = owned.wait(ranges_to_compare(owned, driver.sequencer.head()))?
-        && let Some(why) = owned.stream.check_not_rewritten(owned.partition, ranges)?
-    {
-        return Err(driver.halt(why));
-    }
     loop {
         driver.survey_if_needed()?;
         driver.decide_one()?;
@@ -72,7 +64,7 @@ fn admit(
 ) -> Result<Admission, Failure> {
     if let Some(since) = sequencer.must_search_since(batch, arrival) {
         match owned.wait(owned.stream.find_key(owned.partition, batch.key, since, sequencer.head().keys_from))? {
-            KeySearch::Found(first) => sequencer.on_key_found(first),
+            KeySearch::Found(first, _) => sequencer.on_key_found(first),
             KeySearch::Inconclusive if message.awaits_verdict() => {
                 let clock = owned.wait(owned.node.cluster_clock.now())?;
                 return Ok(sequencer.admit_unchecked(message.offset, batch, arrival, clock));
@@ -98,7 +90,10 @@ struct SequencerDriver<'a> {
     owned: &'a OwnedPartition,
     sequencer: Sequencer,
     version: Version,
-    reader: Box<dyn Reader>,
+    /// `None` until the next read, which [opens one](Self::open_reader).
+    reader: Option<Box<dyn Reader>>,
+    /// The last message that was read, decided or not.
+    last_message: Option<Fingerprint>,
     /// A survey of an existing topic that has stalled.
     survey: Option<Survey>,
     /// A chunk that has been kept open, and the offset up to which it has been read.
@@ -112,6 +107,29 @@ struct SequencerDriver<'a> {
 }
 
 impl SequencerDriver<'_> {
+    /// Opens the log at `offset`, up to which it has been read. Halts the partition if the log no longer holds what was read.
+    /// A reader that sees its log cut short fails, so that case comes through here too.
+    fn open_reader(&mut self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
+        let owned @ OwnedPartition { stream, partition, reader_backoff, .. } = self.owned;
+        let check = |last| stream.check_continuity(*partition, last, offset, reader_backoff);
+        let reader = match self.last_message.map_or(Ok(Continuity::Unproven), check)? {
+            Continuity::Intact(reader) => reader,
+            Continuity::Broken(why) => return Err(self.halt_for_loss(why)),
+            Continuity::Unproven => {
+                let reader = stream.log(*partition).reader(offset)?;
+                if stream.definition().topic.is_some()
+                    && let ranges = owned.wait(ranges_to_compare(owned, self.sequencer.head()))?
+                    && let Some(why) = stream.check_not_rewritten(*partition, ranges)?
+                {
+                    return Err(self.halt_for_loss(why));
+                }
+                reader
+            }
+        };
+        self.last_progress = Instant::now();
+        Ok(reader)
+    }
+
     /// Surveys an existing topic's history, until that is done or stalls.
     fn survey_if_needed(&mut self) -> Result<(), Failure> {
         let (owned, stalled) = (self.owned, self.survey.take());
@@ -151,7 +169,7 @@ impl SequencerDriver<'_> {
                 "the topic's oldest records expired unread"
             );
             self.sequencer.start_at(first);
-            self.reader = stream.log(*partition).reader(first)?;
+            self.reader = None;
         }
         Ok(())
     }
@@ -173,23 +191,26 @@ impl SequencerDriver<'_> {
         tracing::warn!(stream = stream.name(), what, "the stream goes on without some of its topic's history");
         self.sequencer.skip_to(first, what, owned.wait(node.cluster_clock.now())?);
         self.store(None)?;
-        self.reader = stream.log(*partition).reader(first)?;
+        self.reader = None;
         Ok(true)
     }
 
     /// Reads the log for one chunk period, and stores the resulting decision or heartbeat, if there is one.
     fn decide_one(&mut self) -> Result<(), Failure> {
         let owned @ OwnedPartition { node, stream, partition, .. } = self.owned;
-        let sequencer = &mut self.sequencer;
+        let decided = self.sequencer.head().position.offset;
+        let (mut builder, read_from) = self.open_chunk.take().unwrap_or_else(|| (ChunkBuilder::new(stream), decided));
+        let reader = self.reader.take().map_or_else(|| self.open_reader(read_from), Ok)?;
+        let (reader, sequencer) = (self.reader.insert(reader), &mut self.sequencer);
         // The first batch is a chunk by itself, so that the next is compared with a watermark.
         let ends_at_first_batch = !sequencer.has_begun() && !stream.rules().is_external;
-        let (mut builder, read_from) =
-            self.open_chunk.take().unwrap_or_else(|| (ChunkBuilder::new(stream), sequencer.head().position.offset));
-        let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
+        let read = reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
+            self.last_message = Some(message.fingerprint());
             let admit = |(batch, arrival)| admit(owned, sequencer, &message, batch, arrival);
-            let admission = stream.key_of(&message).map(admit).transpose()?;
-            if let Some(admission) = admission.filter(|_| sequencer.are_admissions_final()) {
-                stream.note_admission(*partition, message.offset, admission);
+            let header = stream.key_of(&message);
+            let admission = header.map(admit).transpose()?;
+            if let Some(((batch, _), admission)) = header.zip(admission).filter(|_| sequencer.are_admissions_final()) {
+                stream.note_admission(PlacedBatch { partition: *partition, offset: message.offset, batch }, admission);
             }
             // Duplicates and key conflicts are left out. A message without a key cannot be deduplicated, so it always
             // counts.
@@ -226,8 +247,7 @@ impl SequencerDriver<'_> {
             self.last_progress = Instant::now();
         } else if self.last_progress.elapsed() > owned.reader_backoff.timeout() {
             owned.reader_backoff.on_timeout();
-            self.reader = stream.log(*partition).reader(offset)?;
-            self.last_progress = Instant::now();
+            self.reader = None;
         }
 
         let clock = owned.wait(node.cluster_clock.now())?;
@@ -249,6 +269,7 @@ impl SequencerDriver<'_> {
             sequencer.check_beginning(&times, &other_heads(owned, stream.heads())?, clock);
         }
         sequencer.note_unknown(&rows.unknown_keys, &rows.unknown_schemas);
+        sequencer.note_last_message(self.last_message);
         let decision = sequencer.decide(offset, classified, &times, clock);
         if decision.is_none() && sequencer.head().caught_up == caught_up {
             return Ok(());

@@ -262,3 +262,25 @@ fn by_default_a_pause_makes_no_old_record_late_and_a_live_stream_still_moves_on(
         }
     }
 }
+
+#[test]
+fn misdated_records_before_a_pause_make_none_of_a_load_late() {
+    let load = Vec::from_iter((0..40).map(|second| HOUR + second * SECOND));
+    let (before, after) = load.split_at(20);
+    for (partitions, is_external) in [(1, false), (4, false), (1, true), (4, true)] {
+        let rules = Rules { is_external, waits_for_old_records: true, ..RULES };
+        for misdated in [&[2 * HOUR][..], &[2 * HOUR, 3 * HOUR], &[2 * HOUR, 2 * HOUR]] {
+            let joined = [before, misdated].concat();
+            // The sequencer is replaced between the two times at which the misdated batch may come alone.
+            let sendings: [&[(i64, &[Micros])]; 3] = [
+                &[(0, &joined), (40, after)],
+                &[(0, before), (1, misdated), (40, after)],
+                &[(0, before), (12, misdated), (40, after)],
+            ];
+            for batches in &sendings[..if misdated.len() == 1 { 3 } else { 2 }] {
+                let Position { counts, watermark, .. } = after_a_minute(rules, partitions, batches, true);
+                assert_eq!((counts.late, watermark), (0, load[39] - RULES.lateness), "{partitions} {batches:?}");
+            }
+        }
+    }
+}

@@ -244,7 +244,8 @@ impl LogBackend for Kafka {
             for partition in 0..partitions as i32 {
                 times.add_partition_offset(topic, partition, Offset::Offset(time.max(0) / 1000))?;
             }
-            let consumer: BaseConsumer<Login> = consumer_of(config, login)?;
+            // A reader of committed messages is told of no offset from the start of an open transaction on.
+            let consumer: BaseConsumer<Login> = consumer_of(config, login, "read_uncommitted")?;
             // A consumer asks for its token only when it is polled.
             consumer.poll(Duration::ZERO);
             let found = consumer.offsets_for_times(times, DEADLINE)?;
@@ -366,7 +367,7 @@ impl Log for Partition {
     }
 
     fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
-        let reader = consumer_of(self.kafka.config.clone(), self.kafka.login.clone())
+        let reader = consumer_of(self.kafka.config.clone(), self.kafka.login.clone(), "read_committed")
             .and_then(|consumer| KafkaReader::open(consumer, &self.topic.name, self.number, offset, self.clone()));
         Ok(Box::new(reader.map_err(|error| self.kafka.failed("read", &self.topic.name, error))?))
     }

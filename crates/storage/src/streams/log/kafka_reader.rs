@@ -20,8 +20,7 @@ const MESSAGES_PER_CLOCK_READ: u32 = 64;
 /// A poll serves one of the consumer's events, such as a line of its log, and does not say whether there was any.
 const POLLS_PER_REFILL: usize = 16;
 
-const SETTINGS: [(&str, &str); 13] = [
-    ("isolation.level", "read_committed"),
+const SETTINGS: [(&str, &str); 12] = [
     ("auto.offset.reset", "error"),
     ("check.crcs", "true"),
     // librdkafka requires a consumer group, but with manual assignment it never joins it, and we commit nothing to it.
@@ -40,8 +39,13 @@ const SETTINGS: [(&str, &str); 13] = [
     ("socket.timeout.ms", "300000"),
 ];
 
-/// A consumer that has no partition yet.
-pub(super) fn consumer_of(mut config: ClientConfig, login: Login) -> Result<BaseConsumer<Login>, KafkaError> {
+/// A consumer that has no partition yet, with this `isolation` level.
+pub(super) fn consumer_of(
+    mut config: ClientConfig,
+    login: Login,
+    isolation: &str,
+) -> Result<BaseConsumer<Login>, KafkaError> {
+    config.set("isolation.level", isolation);
     config.extend(SETTINGS.map(|(key, value)| (key.to_owned(), value.to_owned())));
     if config.get("group.id").is_none() {
         config.set("group.id", "firstlight");

@@ -22,7 +22,8 @@ use std::time::Instant;
 use async_trait::async_trait;
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_model::stream::{Micros, StreamEntry};
+use firstlight_model::stream::{Fingerprint, Micros, StreamEntry};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::kafka_writer::TopicWriter;
 pub(super) use self::schema_registry::SchemaRegistry;
@@ -161,6 +162,14 @@ pub struct Message<'a> {
     pub stamp: Option<Stamp>,
     /// What was appended.
     pub payload: &'a [u8],
+}
+
+impl Message<'_> {
+    /// What tells this message from another at the same offset.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let time = self.stamp.map_or(0, |(Stamp::Broker(time) | Stamp::Producer(time))| time);
+        Fingerprint { offset: self.offset, digest: xxh3_64(self.payload) ^ time.cast_unsigned() }
+    }
 }
 
 /// A message's timestamp, and whose clock it came from.

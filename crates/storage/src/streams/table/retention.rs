@@ -13,7 +13,7 @@ use firstlight_model::stream::{Micros, StreamId};
 use futures::{StreamExt, TryStreamExt};
 
 use super::{Manifest, StreamTable, is_file};
-use crate::streams::{Stream, update};
+use crate::streams::{Stream, decode, update};
 use crate::tables::DETACHED_SEAL_SUFFIX;
 
 const DELETES_AT_ONCE: usize = 32;
@@ -23,8 +23,12 @@ pub(in crate::streams) fn clocks_prefix(id: StreamId) -> String {
 }
 
 impl Stream {
-    fn clock_key(&self, partition: u32) -> String {
+    pub(in crate::streams) fn clock_key(&self, partition: u32) -> String {
         format!("{}{partition}", clocks_prefix(self.id()))
+    }
+
+    pub(super) async fn clock(&self, partition: u32) -> Result<Option<RetentionClock>, Failure> {
+        self.stores.meta.get(&self.clock_key(partition)).await?.map(|stored| decode(&stored.value)).transpose()
     }
 
     /// Stores that the `witnessed` times have really passed.

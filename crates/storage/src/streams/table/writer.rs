@@ -10,7 +10,7 @@ use std::time::Duration;
 use firstlight_model::Failure;
 use firstlight_model::stream::parts::{Merge, TablePart, append_gap, close, merged, next_merge};
 use firstlight_model::stream::retention::{self, Witness};
-use firstlight_model::stream::{Decision, Micros, Position, micros};
+use firstlight_model::stream::{Decision, Micros, PartitionPin, Position, micros};
 
 use super::StreamTable;
 use super::manifest::Manifest;
@@ -51,6 +51,8 @@ pub struct TableWriter {
     is_in_backlog: bool,
     /// The serial of this writer's last checkpoint, and the first decision that it needs.
     checkpointed: Option<(u64, u64)>,
+    /// The pins in that checkpoint.
+    checkpointed_pins: Vec<PartitionPin>,
     witness: Witness,
 }
 
@@ -76,6 +78,7 @@ impl TableWriter {
             buffers: [None, None],
             is_in_backlog: false,
             checkpointed: None,
+            checkpointed_pins: Vec::new(),
             witness: Witness::default(),
         };
         let has_room = writer.manifest.retired.len() < RETIRED_MAX_AT_CLAIM;
@@ -272,8 +275,11 @@ impl TableWriter {
     /// retired part be deleted. Returns the first decision that must be kept.
     pub fn checkpoint(&mut self) -> Result<u64, Failure> {
         let stream = self.stream.clone();
+        let pins = stream.stores.runtime.block_on(stream.pins())?.of_partition(self.partition as usize);
         match self.checkpointed {
-            Some((serial, first_needed)) if serial == self.manifest.serial => return Ok(first_needed),
+            Some((serial, first_needed)) if serial == self.manifest.serial && pins == self.checkpointed_pins => {
+                return Ok(first_needed);
+            }
             Some(_) => {}
             // An older release may have created the stream.
             None => stream.stores.runtime.block_on(stream.store_definition())?,
@@ -281,11 +287,13 @@ impl TableWriter {
         let head = stream.stores.runtime.block_on(stream.head(self.partition))?.map(|(head, _)| head);
         // A recovery must find the definition that the head was written by.
         stream.check_knows(head.as_ref().map_or(0, |head| head.revision))?;
+        let clock = stream.stores.runtime.block_on(stream.clock(self.partition))?;
         // The fenced write comes after the read, so a checkpoint with a higher serial never has an earlier head.
         self.store_manifest()?;
-        let checkpoint = Checkpoint { manifest: self.manifest.clone(), head };
+        let checkpoint = Checkpoint { manifest: self.manifest.clone(), head, pins: Some(pins.clone()), clock };
         stream.stores.runtime.block_on(stream.store_checkpoint(self.partition, &checkpoint))?;
         self.checkpointed = Some((self.manifest.serial, checkpoint.first_needed()));
+        self.checkpointed_pins = pins;
         Ok(checkpoint.first_needed())
     }
 

@@ -208,7 +208,7 @@ fn old_decisions_are_forgotten_only_behind_every_pin() {
     (0..100).for_each(|_| drop(fixture.decide()));
     let (stream, job) = (&fixture.stream, JobId(1));
     fixture.runtime.block_on(async {
-        let start = stream.pin_from(job, 40 * SECOND).await.unwrap();
+        let start = stream.pin_from(job, None, 40 * SECOND).await.unwrap();
         assert_eq!((start.positions[0].seq, start.complete_from), (40, 40 * SECOND));
         stream.advance_pin(job, &[40]).await.unwrap();
         stream.forget(0, 100, YEAR).await.unwrap();
@@ -219,7 +219,7 @@ fn old_decisions_are_forgotten_only_behind_every_pin() {
         stream.forget(0, 100, YEAR).await.unwrap();
         stream.advance_pin(job, &[99]).await.unwrap();
         assert_eq!(stream.holders().await.unwrap(), []);
-        assert_eq!(stream.pin_from(job, 0).await.unwrap().complete_from, 95 * SECOND + 1);
+        assert_eq!(stream.pin_from(job, None, 0).await.unwrap().complete_from, 95 * SECOND + 1);
     });
 }
 
@@ -267,7 +267,7 @@ fn an_expired_key_is_found_in_the_stored_decisions() {
         let stream = fixture.elsewhere();
         fixture.runtime.block_on(stream.find_key(0, key, since * SECOND, 68)).unwrap()
     };
-    let found = |body| Found(BatchId { key: u128::from(body), body });
+    let found = |body| Found(BatchId { key: u128::from(body), body }, 1);
     let searches = [5, 10, 40, 67, 68, 99].map(|key| find(key, 10));
     assert_eq!(searches, [Absent, found(10), found(40), found(67), Absent, Absent]);
     assert_eq!(find(99, 0), Absent);
@@ -294,9 +294,13 @@ fn a_halt_fails_only_the_batches_that_were_not_decided_before_it() {
     let mut fixture = StreamFixture::new();
     let Decision { from, to, .. } = fixture.decide();
     fixture.stream.halt(&firstlight_model::Failure::Permanent("halted".to_owned()));
-    let is_conflict = |offset| fixture.runtime.block_on(fixture.stream.is_conflict_as_decided(0, offset, 0));
-    assert!(!is_conflict(from.offset).unwrap());
-    assert!(is_conflict(to.offset).unwrap_err().to_string().contains("halted"));
+    let verdict = |offset, key| {
+        let placed = super::PlacedBatch { partition: 0, offset, batch: BatchId { key, body: 0 } };
+        fixture.runtime.block_on(fixture.stream.admission_as_decided(placed, 0))
+    };
+    assert!(verdict(from.offset, 7).unwrap_err().to_string().contains("had already been read"));
+    assert_eq!(verdict(from.offset, 0), Ok(firstlight_model::stream::Admission::First));
+    assert!(verdict(to.offset, 0).unwrap_err().to_string().contains("halted"));
 }
 
 #[test]
@@ -307,12 +311,15 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
     let creating = fixture.streams.create("wide", serde_json::from_str(&definition).unwrap(), 0, || async { Ok(()) });
     let stream = fixture.runtime.block_on(creating).unwrap();
     let lines = (0..100_000).map(|row| format!("{{\"t\":\"1970-01-01\",\"c{}\":{row}}}\n", row % 100));
-    let message = stream.parse(b"", 0, lines.collect::<String>().as_bytes()).unwrap().message;
+    let message = stream
+        .encode_batch(BatchId { key: 1, body: 1 }, false, 0, lines.collect::<String>().as_bytes())
+        .unwrap()
+        .message;
 
     let mut builder = ChunkBuilder::new(&stream);
     builder.push(&Message { offset: 0, stamp: None, payload: &message }).unwrap();
     let (rows, position, _) = builder.finish(fixture.head.position, 0).unwrap();
-    assert!(stream.batch_records_max() < 100_000 && rows.bytes < 16 << 20, "{} bytes", rows.bytes);
+    assert!(super::batch::records_max(&stream.declared) < 100_000 && rows.bytes < 16 << 20, "{} bytes", rows.bytes);
     assert_eq!(position.counts.rows(), 100_000);
     assert_eq!(rows.batches(&stream).unwrap().map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 100_000);
     let column = rows.project(&stream, &[8]).unwrap()[0].column(0).clone();
@@ -354,7 +361,7 @@ fn a_stream_can_be_recovered_whenever_its_metadata_is_lost() {
             assert_eq!(table.total_weight(), 2 * in_table.seq);
             assert!(stream.log(0).bounds().await.unwrap().0 <= in_table.offset);
             assert_eq!(stream.positions().await.unwrap()[0], in_table);
-            stream.pin_from(JobId(1), 0).await.unwrap();
+            stream.pin_from(JobId(1), None, 0).await.unwrap();
             recovered_seqs.insert(in_table.seq);
         });
     }

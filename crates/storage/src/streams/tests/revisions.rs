@@ -87,7 +87,7 @@ fn expired_files_are_deleted_once_no_query_or_job_needs_them() {
         fixture.count_rows(&fixture.table_snapshot()).unwrap()
     };
 
-    fixture.runtime.block_on(stream.pin_from(job, 0)).unwrap();
+    fixture.runtime.block_on(stream.pin_from(job, None, 0)).unwrap();
     fixture.runtime.block_on(stream.advance_pin(job, &[7])).unwrap();
     assert_eq!(rows_after_expiry(&mut writer), 20);
     fixture.runtime.block_on(stream.advance_pin(job, &[8])).unwrap();
@@ -95,7 +95,7 @@ fn expired_files_are_deleted_once_no_query_or_job_needs_them() {
     assert!(shown(&fixture.elsewhere(), &decisions[8]).contains("D8"));
     fixture.runtime.block_on(stream.unpin(job)).unwrap();
     assert_eq!(rows_after_expiry(&mut writer), 2);
-    let start = fixture.runtime.block_on(stream.pin_from(job, 0)).unwrap();
+    let start = fixture.runtime.block_on(stream.pin_from(job, None, 0)).unwrap();
     assert_eq!((start.positions[0].seq, start.complete_from), (9, 8 * SECOND + 1));
     assert!(fixture.elsewhere().read(0, &decisions[8], &COLUMNS).unwrap_err().to_string().contains("expired"));
 
