@@ -78,6 +78,7 @@ pub(super) use self::shared_input::SharedInput;
 pub(super) use self::sizes::reserve;
 pub(super) use self::window::{StreamedWindow, TopRanks, WindowKernels, ranks_passing, shared_partition_keys};
 use crate::error::Result;
+pub(super) use sorting::sorted_by_values;
 
 /// The consumer of an operator's output, which is called once for each batch.
 pub(super) type Sink<'a> = &'a mut dyn FnMut(RowBatch) -> Result<()>;

@@ -11,6 +11,7 @@ use arrow::compute::{SortColumn, SortOptions};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use firstlight_compute::budget;
 
+use super::RowBatch;
 use super::integer_keys::{integers, is_stored_as_integer};
 use crate::error::Result;
 
@@ -120,6 +121,14 @@ impl Sorting {
         }
         Ok(())
     }
+}
+
+/// Sorts the numbers of some decoded `rows` by every column, carried ones too. Rows that still tie are indistinguishable.
+pub(crate) fn sorted_by_values(rows: &RowBatch, numbers: Vec<u32>) -> Result<Vec<u32>> {
+    let columns = rows.columns.iter().chain(&rows.carried).filter(|column| !column.data_type().is_null());
+    let mut sorting = Sorting::new(numbers);
+    sorting.refine(&Vec::from_iter(columns.map(|column| SortColumn { values: column.clone(), options: None })))?;
+    Ok(sorting.rows)
 }
 
 /// A stable sort. Reversing before and after makes it descend, and keeps it stable.

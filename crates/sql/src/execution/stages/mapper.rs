@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use firstlight_compute::aggregate::Detail;
 use firstlight_compute::{Fetch, MapOutput, Page};
-use firstlight_model::{BlockId, Chunk, Plan, Scan, mix};
+use firstlight_model::{BlockId, Chunk, Plan, Scan};
 
 use super::broadcast::fill_broadcasts;
 use super::chain::{self, OperatorChain, PreparedSegment};
@@ -32,7 +32,7 @@ pub(super) struct StagedMapper {
     page_builder: PageBuilder,
     /// The page for a block whose rows were all filtered out.
     no_rows: Page,
-    partitions: u32,
+    total_weight: u64,
     buckets: Buckets,
     observes: bool,
 }
@@ -99,7 +99,7 @@ impl StagedMapper {
             page_builder,
             // With no rows any unit will do. It is there to give the page the same columns as the others.
             no_rows: page_of(Vec::new(), if observes { as_read_whole(no_rows) } else { no_rows })?,
-            partitions: plan.reducers,
+            total_weight: plan.weight,
             buckets,
             observes,
         })
@@ -134,8 +134,7 @@ impl StagedMapper {
                 let (mut own, mut retired) = (Vec::new(), Vec::new());
                 let skipped_records =
                     read(&mut |rows| keep(&mut own, rows, observe), &mut |rows| keep(&mut retired, rows, AS_RETIRED))?;
-                let seed = mix(0, chunk.block.into());
-                let placement = Placement { buckets: self.buckets, own: 0..self.partitions, seed };
+                let placement = Placement::of_chunk(self.buckets, chunk, weight, self.total_weight);
                 let page = page_builder.page(&[own, retired].concat(), &placement)?;
                 (page.unwrap_or_else(|| self.no_rows.clone()), skipped_records)
             }

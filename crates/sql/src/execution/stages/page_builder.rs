@@ -104,10 +104,10 @@ fn group(grouping: &Grouping, mut batches: impl Iterator<Item = Result<RowBatch>
 fn shuffle(rows: &RowBatch, keys: &[Expression], nulls: NullKeys, placement: &Placement) -> Result<Page> {
     let keys = keys.iter().map(|key| key.evaluate(rows)).collect::<Result<Vec<_>, _>>()?;
     let (hashes, matchable) = (hash_keys(&keys, rows.count)?, any_null(&keys).filter(|_| nulls != NullKeys::Match));
-    placement.scatter(rows, |row| match &matchable {
-        Some(matchable) if matchable.is_null(row) => (nulls == NullKeys::Keep).then(|| placement.anywhere(row)),
-        _ => Some(placement.by_key(hashes[row])),
-    })
+    let keyed = hashes.into_iter().zip(0..);
+    let Some(matchable) = matchable else { return placement.scatter(rows, keyed, Vec::new()) };
+    let free = if nulls == NullKeys::Keep { (!matchable.inner()).set_indices_u32().collect() } else { Vec::new() };
+    placement.scatter(rows, keyed.filter(|&(_, row)| matchable.is_valid(row as usize)), free)
 }
 
 /// Range-partitions `rows` by sorting the boundaries in among them. A row's hash is proportional to the number of

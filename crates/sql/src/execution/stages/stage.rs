@@ -9,7 +9,7 @@ use std::sync::Arc;
 use firstlight_compute::aggregate::Detail;
 use firstlight_compute::runs::{self, Purpose};
 use firstlight_compute::{HashRange, Page, Pages, Stage, Task};
-use firstlight_model::{Failure, Input, Plan, StageId, mix};
+use firstlight_model::{Failure, Input, Plan, StageId};
 
 use super::chain::{OperatorChain, PreparedSegment};
 use super::context::StageContext;
@@ -203,9 +203,7 @@ impl PageBuffer {
     }
 
     fn flush(&mut self, context: &StageContext) -> Result<()> {
-        let seed = mix(context.task.partition.into(), self.made);
-        let own = context.task.partition..context.task.partition + 1;
-        let placement = Placement { buckets: context.buckets, own, seed };
+        let placement = Placement::of_stage(context.buckets, context.task.partition, self.made);
         let page = self.page_builder.page(&std::mem::take(&mut self.batches), &placement)?;
         self.rows = 0;
         self.bytes = 0;
