@@ -1,6 +1,6 @@
 # A node whose folder was deleted cannot spill until it is restarted
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of batch jobs, and one of the operator's tools
@@ -8,6 +8,6 @@
 
 **How it showed.** After `rm -rf` of idle nodes' `--dir`, every query that spilled ended with "gave up after 8 tries: cannot write".
 
-**Cause.** The folder of spills is made only at the start. (By reading.)
+**Cause.** The folder of spills is made only at the start.
 
-**Tried.** Nothing yet.
+**Fix.** Spills and the cache create their files through one function, which makes any missing folders, for their owner alone.

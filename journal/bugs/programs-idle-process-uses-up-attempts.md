@@ -1,6 +1,6 @@
 # A program fails if its node's idle processes are killed once
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of batch jobs
@@ -10,6 +10,7 @@
 namespaces did so in 4 of 4.
 
 **Cause.** An attempt takes an idle process without asking whether it lives, so three dead ones use up a task's attempts. The holder of the
-namespaces is never started again. (By reading.)
+namespaces is never started again.
 
-**Tried.** Nothing yet.
+**Fix.** An idle process that has died, or lost its folder, is dropped before it gets a task. The namespaces are created again if their
+holder has died. If that fails, so does the task: no command runs outside them instead.

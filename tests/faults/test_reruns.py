@@ -47,7 +47,6 @@ def shipments(tmp_path_factory) -> Path:
 @pytest.mark.parametrize(
     "faults", ["outage_and_kill", "deletion_and_kill", "control_kill", "control_outage", "control_deletion"]
 )
-@known_bug("jobs-rerun-places-rows-by-position")
 def test_two_left_joins_count_each_row_once_when_a_sampled_chunk_is_mapped_again(tmp_path, shipments, faults):
     """At the first estimate, S3 stalls for 15 s or the sample's files are deleted, and a node is killed. All
     options are the
@@ -88,7 +87,6 @@ def test_two_left_joins_count_each_row_once_when_a_sampled_chunk_is_mapped_again
 
 
 @pytest.mark.parametrize("loss", ["folder", "control_files_only"])
-@known_bug("jobs-lost-folder-never-spills")
 def test_nodes_still_spill_after_their_folders_were_lost(tmp_path, scans, loss):
     """No job is running when the folders go."""
     sql = "SELECT count(*) AS n FROM (SELECT id, label, count(*) FROM scans GROUP BY id, label)"

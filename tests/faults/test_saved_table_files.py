@@ -159,7 +159,6 @@ def test_a_create_table_waits_for_an_unmounted_store(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "lost"])
-@known_bug("jobs-lost-folder-never-spills")
 def test_a_nodes_folder_may_be_lost_at_any_time(tmp_path, case):
     """The folder goes while the node is idle. The control restarts the node."""
     spilling = (

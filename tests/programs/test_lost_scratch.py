@@ -13,7 +13,6 @@ import pytest
 
 import firstlight
 from firstlight import program
-from support.bugs import known_bug
 from support.processes import send_signal, wait_until
 from support.small_jobs import cluster_in, commands, ending, last_event, submit, write_lines
 
@@ -37,7 +36,6 @@ def processes_with(words: bytes, node: int) -> list[int]:
 
 
 @pytest.mark.parametrize("loss", ["files", "folder", "control"])
-@known_bug("programs-lost-folder-drops-records")
 def test_a_program_counts_every_record_though_a_nodes_folder_is_lost(tmp_path, loss):
     """The mapper keeps the lines that match a file which was sent with the job, and all do."""
     lines = write_lines(tmp_path / "lines", 600, 100)
@@ -75,7 +73,6 @@ def total(key, counts):
 
 
 @pytest.mark.parametrize("victims", ["all", "control_one"])
-@known_bug("programs-idle-process-uses-up-attempts")
 def test_a_python_job_outlives_one_killing_of_a_nodes_workers(tmp_path, monkeypatch, victims):
     """No function ever fails, and each process is killed once."""
     (tmp_path / "core_functions.py").write_text(FUNCTIONS)
@@ -97,7 +94,6 @@ def test_a_python_job_outlives_one_killing_of_a_nodes_workers(tmp_path, monkeypa
 
 
 @pytest.mark.parametrize("victim", ["holder", "control_mapper"])
-@known_bug("programs-idle-process-uses-up-attempts")
 def test_a_program_outlives_the_process_that_holds_its_namespaces(tmp_path, victim):
     """It needs user namespaces. The holder is an idle shell, which each node keeps for as long as the job."""
     body = commands(write_lines(tmp_path / "lines", 300, 100), "sleep 0.02; cut -d ' ' -f 1", "wc -l", reducers=1)

@@ -70,6 +70,11 @@ impl Namespaces {
         Ok(namespaces)
     }
 
+    /// Whether the holder is still running. No command can enter the namespaces otherwise.
+    pub(super) fn are_held(&mut self) -> bool {
+        matches!(self.holder.try_wait(), Ok(None))
+    }
+
     /// Wraps `command` so that it runs inside the namespaces, in `folder`.
     ///
     /// Its environment and folder take effect only once it is inside. Otherwise `LD_PRELOAD` would run a user's code

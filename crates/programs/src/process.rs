@@ -20,10 +20,10 @@ use firstlight_compute::Result;
 use firstlight_model::Failure;
 use mio::unix::pipe::{Receiver, Sender};
 use mio::{Events, Interest, Poll, Token};
-use tempfile::TempDir;
 
 use super::host::Pause;
 use super::memory::MemoryLimit;
+use super::scratch::{Condition, TaskFolder};
 use super::signal_scope;
 use super::tracer::Tracer;
 
@@ -60,6 +60,8 @@ pub(super) enum TaskError {
     Program(String),
     /// The engine failed, through no fault of the process.
     Engine(Failure),
+    /// The process's folder did not stay intact, so neither its output nor its failure means anything.
+    Folder(Condition),
 }
 
 impl From<Failure> for TaskError {
@@ -83,7 +85,7 @@ pub(super) struct Process {
     stderr: OutputPipe,
     resident: bool,
     /// The working folder. It is the last field, so that it is removed only after the group has been killed.
-    _folder: TempDir,
+    pub(super) folder: TaskFolder,
 }
 
 /// One task's input and output.
@@ -98,13 +100,13 @@ pub(super) struct TaskIo<'a> {
 impl Process {
     /// Starts `command` in `folder`, and in a group of its own. It must read one empty line before it forks, which is
     /// sent once it is being traced.
-    pub(super) fn start(mut command: Command, folder: TempDir, resident: bool) -> io::Result<Process> {
+    pub(super) fn start(mut command: Command, folder: TaskFolder, resident: bool) -> io::Result<Process> {
         let mut reaper = Command::new(SHELL);
-        reaper.args(["-c", REAPER]).env_clear().current_dir(&folder).process_group(0);
+        reaper.args(["-c", REAPER]).env_clear().current_dir(folder.path()).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         let mut group = ProcessGroup { reaper, child: None, tracer: None, killed_member: None };
 
-        command.current_dir(&folder).process_group(group.reaper.id() as i32);
+        command.current_dir(folder.path()).process_group(group.reaper.id() as i32);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let child = group.child.insert(signal_scope::spawn(&mut command)?);
         let (Some(mut stdin), Some(stdout), Some(stderr)) =
@@ -123,7 +125,11 @@ impl Process {
         stdin.set_nonblocking(true)?;
         poll.registry().register(&mut stdin, Token(0), Interest::WRITABLE)?;
         let (stdout, stderr) = (OutputPipe::new(stdout.into(), &poll)?, OutputPipe::new(stderr.into(), &poll)?);
-        Ok(Process { group, poll, stdin: Some(stdin), stdout, stderr, resident, _folder: folder })
+        Ok(Process { group, poll, stdin: Some(stdin), stdout, stderr, resident, folder })
+    }
+
+    pub(super) fn is_running(&mut self) -> bool {
+        matches!(self.group.status(), Ok(None))
     }
 
     /// Runs one task to its end. After an error, the process cannot be used again.

@@ -1,12 +1,10 @@
 //! Runs a job's commands: each in a fresh folder and environment that hold the job's files, with retries if it fails.
 //!
-//! Invariant: a task's output and counters are those of one attempt that succeeded. A failed one leaves only a log.
+//! Invariant: a task's output and counters are those of one attempt that succeeded, and that had its
+//! [folder](super::scratch) throughout. Any other leaves only a log.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, symlink};
-use std::path::Path;
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::io;
 use std::process::Command;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -16,13 +14,13 @@ use firstlight_compute::Result;
 use firstlight_model::api::Counters;
 use firstlight_model::{Commands, Failure};
 use parking_lot::Mutex;
-use tempfile::TempDir;
 
 use super::host::{Files, Host, Pause, Setup};
 use super::namespaces::Namespaces;
 use super::outages::{self, KeptInput, Outages};
 use super::pairs::{count, count_all};
 use super::process::{LineSink, Process, SHELL, TaskError, TaskIo};
+use super::scratch::{Condition, Scratch};
 use super::write_rules::WriteRules;
 
 /// A command that fails this many times on one input fails the job.
@@ -32,7 +30,6 @@ const ATTEMPTS: u32 = 3;
 const LOGGED_BYTES: usize = 64 << 10;
 const SHOWN_LINES: usize = 20;
 
-const TASK_FOLDER_PREFIX: &str = "task-firstlight-";
 /// The shell that stands between the node and a command, so that a signal to the command's parent ends only its task.
 /// It also makes the command the kernel's first choice when memory runs out, and ends as the command did.
 const PARENT: &str = r#"exec 3>&2 2>/dev/null; echo 1000 >/proc/self/oom_score_adj; read -r _
@@ -59,12 +56,12 @@ pub(super) struct Shell {
     host: Arc<dyn Host>,
     /// Resident processes that have no task, by their command.
     idle: Mutex<HashMap<String, Vec<Process>>>,
-    files: Files,
-    /// The folder that holds the job's files, once a task has needed them.
-    unpacked: Mutex<Option<Arc<TempDir>>>,
+    scratch: Scratch,
+    /// The commands that are known to remove their own folder, or a link in it.
+    clearing_commands: Mutex<HashSet<String>>,
     write_rules: WriteRules,
     /// They are created for the first task, if this machine allows it.
-    namespaces: OnceLock<Option<Namespaces>>,
+    namespaces: OnceLock<Option<Mutex<Namespaces>>>,
     /// Only a continuous job waits for a command that is down.
     outages: Option<Outages>,
 }
@@ -75,10 +72,10 @@ impl Shell {
         Shell {
             commands,
             outages: setup.plan.continuous.is_some().then(|| Outages::new(host.clone())),
+            scratch: Scratch::new(host.scratch(), files),
             host,
             idle: Mutex::default(),
-            files,
-            unpacked: Mutex::default(),
+            clearing_commands: Mutex::default(),
             write_rules: setup.write_rules.clone(),
             namespaces: OnceLock::new(),
         }
@@ -93,6 +90,7 @@ impl Shell {
     ) -> Result<(Input, Output)> {
         let CommandTask { role, command, subject, .. } = task;
         let (mut attempt, began) = (1, Instant::now());
+        let mut damages = Vec::new();
         loop {
             let (mut input, mut output) = begin()?;
             let (mut stderr, mut kept) = (Stderr::default(), KeptInput::default());
@@ -113,6 +111,11 @@ impl Shell {
                 }
                 // The engine retries its own failures, so they do not use up the command's attempts.
                 Err(TaskError::Engine(failure)) => return Err(failure),
+                Err(TaskError::Folder(damage)) => {
+                    damages.push(damage);
+                    self.on_damage(&task, &damages)?;
+                    continue;
+                }
                 Err(TaskError::Program(what)) => what,
             };
             self.host.log(format!("{role} on {subject}: attempt {attempt} {what}\n{}", stderr.last(usize::MAX)));
@@ -132,6 +135,25 @@ impl Shell {
             }
             attempt += 1;
         }
+    }
+
+    /// Decides whether a task is run again here, given what has happened to the folders of its attempts.
+    fn on_damage(&self, task: &CommandTask<'_>, damages: &[Condition]) -> Result<()> {
+        let CommandTask { role, command, subject, .. } = task;
+        self.host
+            .log(format!("{role} on {subject}: files in its folder went missing or changed, so it is run again\n"));
+        if damages.len() < ATTEMPTS as usize {
+            return Ok(());
+        }
+        if damages.contains(&Condition::Lost) {
+            return Err(Failure::Transient(format!(
+                "the folder of the {role} `{command}`, or a file that was sent with the job, is deleted or changed each \
+                 time that it runs. A command must copy such a file before it writes to it"
+            )));
+        }
+        // No accident clears just the working folder of every attempt.
+        self.clearing_commands.lock().insert((*command).to_owned());
+        Ok(())
     }
 
     fn is_down(&self, task: &CommandTask<'_>) -> Result<bool> {
@@ -154,21 +176,43 @@ impl Shell {
         stderr: &mut Stderr,
     ) -> Result<(), TaskError> {
         let Commands { timeout, resident, .. } = self.commands;
-        let idle = self.idle.lock().get_mut(task.command).and_then(Vec::pop);
-        let mut process = idle.map_or_else(|| self.start(task), Ok)?;
+        let mut process = self.take_idle(task.command).map_or_else(|| self.start(task), Ok)?;
         // A resident process has its environment already, so a task's own variables are its first frame.
         let variables = resident.then(|| Ok(serde_json::json!(task.variables).to_string().into()));
         let input = &mut variables.into_iter().chain(input);
-        process.run_task(TaskIo { input, stdout, stderr, timeout, pause: task.pause })?;
+        match process.run_task(TaskIo { input, stdout, stderr, timeout, pause: task.pause }) {
+            Ok(()) | Err(TaskError::Program(_)) if let Some(damage) = self.damage(&process, task.command) => {
+                return Err(TaskError::Folder(damage));
+            }
+            outcome => outcome?,
+        }
         if resident {
             self.idle.lock().entry(task.command.to_owned()).or_default().push(process);
         }
         Ok(())
     }
 
+    /// A resident process of `command` that has neither died nor lost its folder while it was idle.
+    fn take_idle(&self, command: &str) -> Option<Process> {
+        loop {
+            let mut process = self.idle.lock().get_mut(command)?.pop()?;
+            if process.is_running() && self.damage(&process, command).is_none() {
+                return Some(process);
+            }
+        }
+    }
+
+    /// The condition of a process's folder, unless that is as `command` leaves it.
+    fn damage(&self, process: &Process, command: &str) -> Option<Condition> {
+        match process.folder.condition() {
+            Condition::Intact => None,
+            Condition::Cleared if self.clearing_commands.lock().contains(command) => None,
+            damage => Some(damage),
+        }
+    }
+
     fn start(&self, task: &CommandTask<'_>) -> io::Result<Process> {
-        let (unpacked, folder) = (self.unpacked()?, self.new_folder()?);
-        self.files.keys().try_for_each(|name| symlink(unpacked.path().join(name), folder.path().join(name)))?;
+        let folder = self.scratch.task_folder()?;
 
         // The task's folder leads the PATH, so that a script sent with the job can be run by its name.
         let mut path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
@@ -182,50 +226,20 @@ impl Shell {
         let warn_unmasked = |error: &io::Error| {
             tracing::warn!(%error, "a user's commands can read this node's secrets and change its tables; install util-linux, and allow user namespaces");
         };
+        let create = || Namespaces::create(&self.write_rules);
         let (command, _handles) =
-            match self.namespaces.get_or_init(|| Namespaces::create(&self.write_rules).inspect_err(warn_unmasked).ok())
-            {
-                Some(namespaces) => namespaces.wrap(&command, folder.path())?,
+            match self.namespaces.get_or_init(|| create().inspect_err(warn_unmasked).ok().map(Mutex::new)) {
+                Some(namespaces) => {
+                    let mut namespaces = namespaces.lock();
+                    if !namespaces.are_held() {
+                        *namespaces = create()?;
+                    }
+                    namespaces.wrap(&command, &folder.path())?
+                }
                 None => (command, Vec::new()),
             };
         Process::start(command, folder, self.commands.resident)
     }
-
-    fn unpacked(&self) -> io::Result<Arc<TempDir>> {
-        let mut unpacked = self.unpacked.lock();
-        // The node's local disk may be wiped at any time, so unpack the files again if they are gone.
-        if let Some(folder) = unpacked.as_ref().filter(|folder| folder.path().exists()) {
-            return Ok(folder.clone());
-        }
-        let folder = self.new_folder()?;
-        for (name, bytes) in &self.files {
-            File::options()
-                .write(true)
-                .create_new(true)
-                .mode(0o555)
-                .open(folder.path().join(name))?
-                .write_all(bytes)?;
-        }
-        Ok(unpacked.insert(Arc::new(folder)).clone())
-    }
-
-    fn new_folder(&self) -> io::Result<TempDir> {
-        let scratch = self.host.scratch();
-        fs::create_dir_all(&scratch)
-            .and_then(|()| tempfile::Builder::new().prefix(TASK_FOLDER_PREFIX).tempdir_in(scratch))
-    }
-}
-
-/// Removes the folders that tasks have left in `scratch`. Anything else there may be a user's own.
-pub fn remove_task_folders(scratch: &Path) -> io::Result<()> {
-    let mut outcome = Ok(());
-    for entry in fs::read_dir(scratch)? {
-        let entry = entry?;
-        if entry.file_name().to_string_lossy().starts_with(TASK_FOLDER_PREFIX) {
-            outcome = outcome.and(fs::remove_dir_all(entry.path()));
-        }
-    }
-    outcome
 }
 
 struct Discarded;

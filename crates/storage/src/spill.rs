@@ -15,6 +15,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::private::{create_with_folders, make_private};
+
 const EXTENSION: &str = "spill";
 
 /// A folder in which one process spills.
@@ -28,7 +30,7 @@ impl SpillFolder {
     /// Creates the folder if need be, and deletes the spills that a dead process left in it.
     pub fn open(path: &Path) -> io::Result<SpillFolder> {
         fs::create_dir_all(path)?;
-        crate::private::make_private(path)?;
+        make_private(path)?;
         for entry in fs::read_dir(path)? {
             let file = entry?.path();
             let is_numbered = file.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok()).is_some();
@@ -76,7 +78,8 @@ impl SpillFile {
     pub fn append(&self, record: &[u8]) -> io::Result<Extent> {
         // Reserving the range first lets threads write concurrently without a lock.
         let offset = self.end.fetch_add(record.len() as u64, Relaxed);
-        File::options().write(true).create(true).truncate(false).open(&self.path)?.write_all_at(record, offset)?;
+        let file = create_with_folders(File::options().write(true).create(true).truncate(false), &self.path)?;
+        file.write_all_at(record, offset)?;
         Ok(Extent { offset, bytes: record.len(), checksum: xxh3_64(record) })
     }
 

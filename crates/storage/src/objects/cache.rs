@@ -167,8 +167,10 @@ impl DiskCache {
     fn write(&self, key: RangeKey, bytes: &[u8]) -> bool {
         let path = path_of(&self.folder, key);
         let write = || -> io::Result<()> {
-            let create = || File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
-            let mut file = create().or_else(|_| fs::create_dir_all(path.with_file_name("")).and_then(|()| create()))?;
+            let mut file = crate::private::create_with_folders(
+                File::options().write(true).create(true).truncate(true).mode(0o600),
+                &path,
+            )?;
             file.write_all(bytes)?;
             file.write_all(&checksum(key, bytes))
         };
