@@ -143,6 +143,27 @@ def test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again(firstligh
         assert sum(row["n"] for row in written) == ROWS
 
 
+def test_a_job_that_starts_again_keeps_the_time_of_its_submit(firstlight, new_build, tables, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=1, **SMALL) as cluster:
+        cluster.add_tables(tables)
+        final(cluster.api.run("CREATE VIEW stamped AS SELECT kg, now() AS stamp FROM endless"))
+        start_missing(cluster, new_build, 2)
+        old, new = cluster.nodes
+        with held_in_scan(30) as comment:
+            before = time.time()
+            sources = ["now() AS stamp FROM endless", "max(stamp) AS stamp FROM stamped"]
+            jobs = [old.api.submit(f"SELECT sum(kg) AS kg, {source} {comment}") for source in sources]
+            after = time.time()
+            time.sleep(1.5)
+            kill(old.pid)
+            wait_until(
+                lambda: all(new.api.json("GET", f"/v1/jobs/{it}")["job"] != it for it in jobs), "both start again"
+            )
+        for job in jobs:
+            *_, last = new.api.watch(job)
+            assert before - 0.5 < datetime.fromisoformat(last["rows"][0]["stamp"]).timestamp() < after + 0.5
+
+
 def test_jobs_that_nobody_watches_start_again_too_and_only_once(firstlight, new_build, tables, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, **SMALL) as cluster:
         cluster.add_tables(tables)

@@ -1,7 +1,7 @@
 //! The input to planning, for SQL and for users' programs.
 
 use chrono::{DateTime, Utc};
-use firstlight_model::{Options, Placement};
+use firstlight_model::{Options, Placement, SqlEdition};
 
 /// A query as it was submitted, and the cluster that will run it.
 #[derive(Clone, Debug)]
@@ -12,6 +12,10 @@ pub struct Request {
     pub user: String,
     /// When it was submitted.
     pub submitted: DateTime<Utc>,
+    /// If it is planned again for a job that outlived its build, the value that `now()` had there.
+    pub former_now: Option<DateTime<Utc>>,
+    /// The meaning of its text: the latest, or else that job's.
+    pub edition: SqlEdition,
     /// The job's options. The caller should have chosen the seed by now; if not, it is zero.
     pub options: Options,
     /// The nodes that tables' blocks are placed on.

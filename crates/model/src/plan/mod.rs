@@ -27,7 +27,7 @@ pub struct Plan {
     pub nonce: u64,
     /// The user who submitted the job. Nodes share their time fairly among users.
     pub user: String,
-    /// When the job was submitted. This is also the value of `now()`.
+    /// When the job was submitted.
     pub submitted: DateTime<Utc>,
     /// The query or the program to run.
     pub work: Work,
@@ -78,6 +78,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// The value of `now()`: when the job's client submitted it.
+    pub fn now(&self) -> DateTime<Utc> {
+        self.planner.former_now.unwrap_or(self.submitted)
+    }
+
     /// Whether chunks record anything for the estimator.
     pub fn is_observed(&self) -> bool {
         self.scan.has_sample() || self.observed_ranks > 0

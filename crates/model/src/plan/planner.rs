@@ -1,5 +1,6 @@
 //! The SQL planner's choices. Every node plans a query again from its text, and these make all of them plan it alike.
 
+use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
 use crate::stored;
@@ -32,6 +33,9 @@ pub struct PlannerFlags {
     /// Whether the query is rewritten so that a sample can estimate it, as by merging the aggregates that it joins.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub is_in_estimable_form: bool,
+    /// If the job takes the place of one that outlived its build, the value that `now()` had there.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub former_now: Option<DateTime<Utc>>,
 }
 
 /// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers

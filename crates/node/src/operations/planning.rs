@@ -11,7 +11,7 @@ use chrono::Utc;
 use firstlight_compute::budget;
 use firstlight_model::api::{RESUBMITS_MAX, Submission};
 use firstlight_model::saved::Session;
-use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, Work, abridge, mix};
+use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, SqlEdition, Work, abridge, mix};
 use firstlight_programs::schema_of_commands;
 use firstlight_sql::{self as sql, CatalogStatement, JoinedRows, Planned, Request, WindowCall};
 use firstlight_storage::objects;
@@ -103,14 +103,21 @@ impl Planner {
     }
 
     /// The plan for a submission, with its tables pinned. A continuous job's stream is pinned in the name of `job`.
-    pub(super) async fn plan(&self, job: JobId, user: &str, mut submission: Submission) -> Result<Planned, Failure> {
+    /// A query that starts again keeps the meaning that it had in its `former` plan.
+    pub(super) async fn plan(
+        &self,
+        job: JobId,
+        user: &str,
+        mut submission: Submission,
+        former: Option<&Plan>,
+    ) -> Result<Planned, Failure> {
         if let Some(target) = &mut submission.options.output {
             *target = self.outputs.admit(target).await?;
             self.outputs.check_outside(target, self.catalog.added_tables().await?).await?;
         }
         let (mut planned, windows) = match submission {
             Submission { sql: Some(sql), program: None, options, session, .. } => {
-                self.plan_statement(user, &session, sql, options).await?
+                self.plan_statement(user, &session, sql, options, former).await?
             }
             Submission { sql: None, options: Options { time_zone: Some(_), .. }, .. } => {
                 return Err(Failure::Permanent("only a query takes a time_zone".to_owned()));
@@ -145,9 +152,14 @@ impl Planner {
         session: &Session,
         text: String,
         mut options: Options,
+        former: Option<&Plan>,
     ) -> Result<(Planned, Option<WindowRequest>), Failure> {
         let Translation { sql, change } = self.translate(user, session, text.clone(), &mut options).await?;
         let mut request = self.request(user, sql, options)?;
+        if let Some(former) = former {
+            request.former_now = Some(former.now());
+            request.edition = former.planner.edition;
+        }
         // Checking the clock can wait for a peer, or fail, so other queries make do with this node's.
         if sql::may_read_the_clock(&request.sql) {
             request.submitted = self.continuous.cluster_clock.date().await?;
@@ -204,6 +216,8 @@ impl Planner {
             sql,
             user: user.to_owned(),
             submitted: Utc::now(),
+            former_now: None,
+            edition: SqlEdition::LATEST,
             options,
             placement: members.placement(),
             threads,

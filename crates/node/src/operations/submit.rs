@@ -138,7 +138,7 @@ impl Submitter {
         let arrived_in_overload = self.planner.pool.is_swamped();
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission)));
+            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission, None)));
             let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;

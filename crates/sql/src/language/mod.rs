@@ -141,7 +141,8 @@ pub(super) struct Query {
 impl Query {
     /// Plans a new query.
     pub(super) fn new(request: &Request, tables: &Tables) -> Result<Query> {
-        let environment = Environment::new(SqlEdition::LATEST, request.submitted, &request.options);
+        let now = request.former_now.unwrap_or(request.submitted);
+        let environment = Environment::new(request.edition, now, &request.options);
         Query::in_environment(environment, &request.sql, tables)
     }
 

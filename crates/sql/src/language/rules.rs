@@ -41,7 +41,7 @@ impl Environment {
     }
 
     pub(crate) fn of_job(job: &Plan) -> Environment {
-        Environment::new(job.planner.edition, job.submitted, &job.options)
+        Environment::new(job.planner.edition, job.now(), &job.options)
     }
 }
 

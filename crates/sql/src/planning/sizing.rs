@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Request;
-use firstlight_model::{BlockId, BlockSet, Plan, PlannerFlags, Scan, SqlEdition, StageGraph, Work};
+use firstlight_model::{BlockId, BlockSet, Plan, PlannerFlags, Scan, StageGraph, Work};
 
 use super::depth::{share_to_take, with_slack};
 use super::forecast::{StateForecast, max_groups};
@@ -268,7 +268,7 @@ pub(crate) fn base_plan(
         weight: 0,
         reducers: 1,
         stage_graph: StageGraph::default(),
-        planner: PlannerFlags { edition: SqlEdition::LATEST, ..PlannerFlags::default() },
+        planner: PlannerFlags { edition: request.edition, former_now: request.former_now, ..PlannerFlags::default() },
         observed_ranks: 0,
         continuous: None,
         whole_weight,

@@ -181,6 +181,8 @@ fn request(sql: &str, options: Options) -> Request {
         threads: 16,
         skip_planning_sample: false,
         skip_constants: false,
+        former_now: None,
+        edition: firstlight_model::SqlEdition::LATEST,
     }
 }
 

@@ -34,6 +34,8 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
     let request = Request {
         skip_planning_sample: false,
         skip_constants: false,
+        former_now: None,
+        edition: firstlight_model::SqlEdition::LATEST,
         sql: "SELECT k, s, sum(x), stddev(x), median(x), count(DISTINCT x) FROM t GROUP BY k, s".to_owned(),
         user: "analyst".to_owned(),
         submitted: Utc::now(),
