@@ -180,7 +180,6 @@ def counts_after_adding_again(cluster: Cluster, folder: Path, name: str, spellin
     return values(cluster, f"SELECT count(*) AS scans, count(depot) AS depots FROM {name}")
 
 
-@known_bug("tables-dotted-path-drops-options")
 def test_the_same_folder_by_another_spelling_keeps_its_options(cluster, tmp_path, name):
     """That is the path which `firstlight table add NAME ../scans` sends from the folder `reports`."""
     assert counts_after_adding_again(cluster, tmp_path, name, "reports/../scans") == [(2, 1)]

@@ -43,7 +43,6 @@ def small_files(cluster, folder: Path, sizes: list[int]) -> list[pa.Table]:
 
 
 @pytest.mark.parametrize("case", ["control", "rows_go_missing", "rows_count_twice"])
-@known_bug("tables-compaction-of-an-output")
 def test_a_compaction_of_an_earlier_output(cluster, tmp_path, case):
     """A compactor merges its last output with the new files, and deletes inputs after a grace period."""
     merged = "a-merged" if case == "rows_count_twice" else "rolled-up"
@@ -69,7 +68,6 @@ def test_a_compaction_of_an_earlier_output(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "two_levels"])
-@known_bug("tables-compaction-of-an-output")
 def test_two_levels_of_compaction(cluster, tmp_path, case):
     batches = small_files(cluster, tmp_path, [1000, 1100, 1200, 1300])
     outputs = {"rolled-hour-0": batches[:2], "rolled-hour-1": batches[2:]}
@@ -82,7 +80,6 @@ def test_two_levels_of_compaction(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "another_under_way"])
-@known_bug("tables-compaction-of-an-output")
 def test_two_compactions_of_one_partition(cluster, tmp_path, case):
     """Each merges four files into two, which it writes one at a time."""
     batches = small_files(cluster, tmp_path, [1000 + 10 * number for number in range(8)])
@@ -96,7 +93,6 @@ def test_two_compactions_of_one_partition(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("extension", ["csv", "jsonl"], ids=["control", "jsonl"])
-@known_bug("tables-rewritten-jsonl-is-dropped")
 def test_a_file_that_is_written_again_in_place_is_not_dropped(cluster, tmp_path, extension):
     """As `export > b.jsonl` does. The answer may be an error, or name the file, but may not lack it in silence."""
     header, line = ("id,v\n", "{},1\n") if extension == "csv" else ("", '{{"id": {}, "v": 1}}\n')
@@ -118,7 +114,6 @@ def test_a_file_that_is_written_again_in_place_is_not_dropped(cluster, tmp_path,
 
 
 @pytest.mark.parametrize("case", ["control", "moved"])
-@known_bug("tables-moved-new-file-is-missed")
 def test_a_new_file_that_is_moved_during_the_listing_is_not_missed(cluster, tmp_path, case):
     """Each file is in the table's folder, whole, from before the submit until after the answer."""
     for number in range(600):
@@ -140,7 +135,6 @@ def test_a_new_file_that_is_moved_during_the_listing_is_not_missed(cluster, tmp_
 
 
 @pytest.mark.parametrize("case", ["control", "chmod_folder", "link_input", "chmod_output", "rename_output"])
-@known_bug("tables-chmod-undoes-a-compaction")
 def test_a_compaction_outlives_a_change_of_metadata(cluster, tmp_path, case):
     batches = small_files(cluster, tmp_path, [1000, 1100, 1200, 1300])
     output = tmp_path / "merged.parquet"
@@ -162,7 +156,6 @@ def test_a_compaction_outlives_a_change_of_metadata(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "output_by_polars", "inputs_by_polars"])
-@known_bug("tables-loose-bounds-hide-a-compaction")
 def test_a_compaction_is_recognised_whoever_wrote_its_bounds(cluster, tmp_path, case):
     """Polars cuts the bounds of text at 64 bytes, and pyarrow does not."""
 
@@ -183,7 +176,6 @@ def test_a_compaction_is_recognised_whoever_wrote_its_bounds(cluster, tmp_path, 
 
 
 @pytest.mark.parametrize("case", ["control", "added_again"])
-@known_bug("tables-adding-again-takes-half-a-file")
 def test_adding_a_table_again_takes_no_part_of_a_file_that_is_being_written(cluster, tmp_path, case):
     """While the file is open queries are refused, with the advice to run `table add`."""
     (tmp_path / "a.csv").write_text("id,v\n1,10000\n")
@@ -199,7 +191,6 @@ def test_adding_a_table_again_takes_no_part_of_a_file_that_is_being_written(clus
 
 
 @pytest.mark.parametrize("case", ["control", "store_fails"])
-@known_bug("tables-unreachable-index-forgets-compactions")
 def test_adding_a_table_again_while_its_index_is_out_of_reach_forgets_no_compaction(tmp_path, case):
     folder = tmp_path / "files"
     with running_s3(tmp_path / "s3") as s3, running_flaky_proxy(s3.port) as proxy:
@@ -217,7 +208,6 @@ def test_adding_a_table_again_while_its_index_is_out_of_reach_forgets_no_compact
 
 
 @pytest.mark.parametrize("case", ["control", "same_first_blocks", "few_values"])
-@known_bug("tables-new-rows-pass-for-a-compaction")
 def test_a_file_with_new_rows_is_not_taken_for_a_compaction(cluster, tmp_path, case):
     if case == "few_values":
         older, new = [pa.table({"id": [1]})] * 2, pa.table({"id": [1, 1]})

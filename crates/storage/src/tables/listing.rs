@@ -1,26 +1,20 @@
 //! Lists a table's files, on disk or in an object store.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::fs;
-use std::io;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::fs::{self, Metadata};
+use std::path::Path;
 
 use firstlight_model::Failure;
 use object_store::ObjectMeta;
 use rayon::prelude::*;
-use walkdir::WalkDir;
 
 use super::files::{FileEntry, Folder, unlistable};
 use super::globs::Glob;
-use super::inspection::in_parallel;
 use super::names::{is_hidden, natural_order};
+use super::walk::{FILE_CLOCK_TICK, Threads, files_below};
 use super::{stamps, transactional};
 use crate::objects::{self, Address, fingerprint_of};
 use crate::output::{CLAIM, SUCCESS};
-
-/// The coarsest resolution of file timestamps on Linux.
-const FILE_CLOCK_TICK: Duration = Duration::from_millis(10);
 
 type Listed = (Folder, Vec<FileEntry>);
 
@@ -31,10 +25,7 @@ impl Folder {
         let (folder, mut files) = match Address::parse(&root)? {
             Some(address) => objects::wait(list_in_store(address, glob))?,
             None => {
-                let in_parallel = |folder: &Folder, paths: &[PathBuf]| {
-                    paths.par_iter().filter_map(|path| folder.entry_if_present(path)).collect()
-                };
-                let listed = list_on_disk(Path::new(&root), &glob, in_parallel)?;
+                let listed = list_on_disk(Path::new(&root), &glob, Threads::Pool)?;
                 // A second write in the same clock tick as the first would leave the fingerprint unchanged. Wait out
                 // the tick, so that any write after the first read is detected.
                 std::thread::sleep(FILE_CLOCK_TICK);
@@ -47,13 +38,10 @@ impl Folder {
 
     /// The same files in no order, with the fewest requests and threads, for a table that has few.
     pub async fn list_few(path: String) -> Result<Vec<FileEntry>, Failure> {
-        let in_turn = |folder: &Folder, paths: &[PathBuf]| {
-            paths.iter().filter_map(|path| folder.entry_if_present(path)).collect()
-        };
         let (root, glob) = Glob::split(&path)?;
         let listed = match Address::parse(&root)? {
             Some(root) => objects::start(async move { files_among(&root, &glob, root.list_flat().await?).await }).await,
-            None => objects::blocking(move || list_on_disk(Path::new(&root), &glob, in_turn)).await,
+            None => objects::blocking(move || list_on_disk(Path::new(&root), &glob, Threads::One)).await,
         };
         listed.map(|(_, files)| files)
     }
@@ -66,13 +54,7 @@ impl Folder {
         }
     }
 
-    /// `None` if the file has gone since its folder was read.
-    fn entry_if_present(&self, path: &Path) -> Option<Result<FileEntry, Failure>> {
-        Some(self.entry(path)).filter(|entry| entry.is_ok() || !has_vanished(path))
-    }
-
-    fn entry(&self, path: &Path) -> Result<FileEntry, Failure> {
-        let metadata = fs::metadata(path).map_err(|error| unlistable(path, &error))?;
+    pub(super) fn entry(&self, path: &Path, metadata: &Metadata) -> Result<FileEntry, Failure> {
         if !metadata.is_file() {
             return Err(Failure::Permanent(format!(
                 "{} is a pipe or a device, and input must be read more than once: save it as a file first",
@@ -85,7 +67,7 @@ impl Folder {
         Ok(FileEntry {
             path: below.to_owned(),
             size_bytes: metadata.len(),
-            fingerprint: self.fingerprint_of(&metadata),
+            fingerprint: self.fingerprint_of(metadata),
             logged: None,
         })
     }
@@ -156,11 +138,7 @@ fn entry_of_object(path: &str, object: &ObjectMeta) -> FileEntry {
     FileEntry { path: path.to_owned(), size_bytes: object.size, fingerprint: fingerprint_of(object), logged: None }
 }
 
-fn list_on_disk(
-    root: &Path,
-    glob: &Glob,
-    entries: impl Fn(&Folder, &[PathBuf]) -> Result<Vec<FileEntry>, Failure>,
-) -> Result<Listed, Failure> {
+fn list_on_disk(root: &Path, glob: &Glob, threads: Threads) -> Result<Listed, Failure> {
     if !root.is_absolute() {
         return Err(Failure::Permanent(format!("the table's path {root:?} is not absolute: give it in full")));
     }
@@ -168,72 +146,12 @@ fn list_on_disk(
         return one_file(root, false);
     }
     let folder = Folder::at(root);
-    let files = entries(&folder, &walk(root, glob)?)?;
+    let files = files_below(&folder, glob, threads)?;
     Ok((folder, files))
-}
-
-/// Whether nothing is at `path` any more, not even a link that leads nowhere.
-fn has_vanished(path: &Path) -> bool {
-    fs::symlink_metadata(path).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
 fn one_file(path: &Path, is_managed: bool) -> Result<Listed, Failure> {
     let folder = Folder { is_managed, ..Folder::at(path.parent().unwrap_or(path)) };
-    let file = folder.entry(path)?;
+    let file = folder.entry(path, &fs::metadata(path).map_err(|error| unlistable(path, &error))?)?;
     Ok((folder, vec![file]))
-}
-
-/// The paths of the visible files below `root` that `glob` takes. Fails on any sign of a transactional table format.
-fn walk(root: &Path, glob: &Glob) -> Result<Vec<PathBuf>, Failure> {
-    // Opening a file is checked too, but even the names in a protected folder are not for a job to list.
-    root.canonicalize().and_then(|root| crate::secrets::check(&root)).map_err(|error| unlistable(root, &error))?;
-    transactional::check_above(root)?;
-    let mut walk = WalkDir::new(root).min_depth(1).follow_links(true).into_iter();
-    let (mut paths, mut has_links) = (Vec::new(), false);
-    while let Some(found) = walk.next() {
-        if found.as_ref().is_err_and(|error| error.depth() > 0 && error.path().is_some_and(has_vanished)) {
-            continue;
-        }
-        let found = found.map_err(|error| {
-            let path = error.path().unwrap_or(root).to_owned();
-            unlistable(&path, &error.into_io_error().unwrap_or(io::Error::other("links loop")))
-        })?;
-        let below = found.path().strip_prefix(root).unwrap_or(found.path());
-        transactional::check_path(&root.to_string_lossy(), &below.to_string_lossy())?;
-        has_links |= found.path_is_symlink();
-        match (is_hidden(&found.file_name().to_string_lossy()), found.file_type()) {
-            (is_hidden, kind) if kind.is_dir() && (is_hidden || !glob.enters(below)) => walk.skip_current_dir(),
-            (false, kind) if kind.is_dir() && found.path_is_symlink() => transactional::check_above(found.path())?,
-            (false, kind) if !kind.is_dir() && glob.takes(below) => paths.push(found.into_path()),
-            _ => {}
-        }
-    }
-    if has_links { without_duplicates(root, paths) } else { Ok(paths) }
-}
-
-/// Leaves out the paths that lead through a link to a file which is also listed under its own name.
-fn without_duplicates(root: &Path, mut paths: Vec<PathBuf>) -> Result<Vec<PathBuf>, Failure> {
-    let resolve = |path: &Path| path.canonicalize().map_err(|error| unlistable(path, &error));
-    paths.sort_unstable();
-    let (true_root, targets) = (resolve(root)?, in_parallel(&paths, |path| resolve(path))?);
-    let is_direct = |path: &Path, target: &Path| path.strip_prefix(root).ok() == target.strip_prefix(&true_root).ok();
-    let direct = paths.iter().zip(&targets).filter(|(path, target)| is_direct(path, target));
-    let direct: HashSet<_> = direct.map(|(_, target)| target).collect();
-    let (mut kept, mut linked) = (Vec::new(), HashMap::new());
-    for (path, target) in paths.iter().zip(&targets) {
-        if direct.contains(target) {
-            kept.extend(is_direct(path, target).then(|| path.clone()));
-        } else if let Some(other) = linked.insert(target, path) {
-            // Their folders may set different partition values, so neither link can be preferred.
-            return Err(Failure::Permanent(format!(
-                "{} and {} lead to the same file, whose records would count twice: remove one link, or start its name \
-                 with an underscore",
-                other.display(),
-                path.display()
-            )));
-        } else {
-            kept.push(path.clone());
-        }
-    }
-    Ok(kept)
 }

@@ -34,6 +34,7 @@ mod names;
 mod packed;
 mod parquet;
 mod partitions;
+mod paths;
 mod reader;
 mod refresh;
 mod remote;
@@ -51,6 +52,7 @@ mod tests;
 mod text;
 mod transactional;
 mod types;
+mod walk;
 mod zone_map;
 
 pub use self::batches::BlockBatches;
@@ -65,6 +67,7 @@ pub use self::packed::{
     PackedColumn, Selection, as_decimals, count_marks, dictionary_of, expand, gather_bits, packed_bits,
 };
 pub use self::parquet::limit_cached_footers;
+pub use self::paths::{is_same_place, without_parent_steps};
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
     BlockLists, BuildOutput, Census, DrawnRows, EXAMINED_ROWS, ListDesign, ListFile, ListWriter, Ranks, Sample,

@@ -1,6 +1,6 @@
 //! Adds tables, and drops them.
 //!
-//! Invariant: adding a table again, with the same path, changes only the options that are given, unless it resets them.
+//! Invariant: adding a table again, with any spelling of its path, changes only the options that are given, unless it resets them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use firstlight_model::Failure;
 use firstlight_model::api::{NewTable, SampleOptions, SampleShare, TableSummary};
 use firstlight_model::stored::{decode, encode};
 use firstlight_storage::meta::Put;
-use firstlight_storage::tables::{Occasion, Table, source_of};
+use firstlight_storage::tables::{Occasion, Table, is_same_place, source_of};
 use futures::future::OptionFuture;
 
 use super::sample_record::SampleRecord;
@@ -59,15 +59,21 @@ impl Catalog {
         }
         check_name().await?;
 
-        // An entry or an index that cannot be read is no error: it may be just why the table is being added again.
+        // An entry or an index that is lost or damaged is no error: it may be just why the table is being added again.
         let key = format!("{PREFIX}{name}");
         let former: Option<CatalogEntry> = self.meta.get(&key).await?.and_then(|stored| decode(&stored.value).ok());
         let previous = match &former {
-            Some(former) if !table.reset => self.files_of(&name, former.version).await.ok(),
+            Some(former) if !table.reset => match self.files_of(&name, former.version).await {
+                // Only the index knows which files are held back.
+                Err(failure) if failure.is_retryable() => return Err(failure),
+                read => read.ok(),
+            },
             _ => None,
         };
         let occasion = if table.reset { Occasion::Reset } else { Occasion::Add };
-        let NewTable { mut definition, sampling, following, .. } = with_kept_options(table, former.as_ref(), &previous);
+        let (entry, index) = (former.clone(), previous.clone());
+        let NewTable { mut definition, sampling, following, .. } =
+            run_blocking(move || Ok(with_kept_options(table, entry.as_ref(), &index))).await?;
         let live =
             OptionFuture::from(definition.continuation.as_mut().map(|it| self.complete(it))).await.transpose()?;
         let (began, sample_by) = (Utc::now(), sampling.sample_by.clone());
@@ -137,14 +143,20 @@ fn check_options(NewTable { sampling, following, .. }: &NewTable) -> Result<(), 
     Err(Failure::Permanent(complaint.to_owned()))
 }
 
-/// Fills in the options that `table` leaves out from the `former` entry, whose index is `previous`.
+/// Fills in the options that `table` leaves out from the `former` entry, whose index is `previous`. It may block.
 fn with_kept_options(table: NewTable, former: Option<&CatalogEntry>, previous: &Option<Arc<Table>>) -> NewTable {
     let Some(former) = former.filter(|_| !table.reset) else { return table };
     let earlier = former.source.definition.as_ref().or(previous.as_deref().map(Table::definition));
-    let path = table.definition.path.trim_end_matches('/');
-    let Some(earlier) = earlier.filter(|earlier| earlier.path.trim_end_matches('/') == path) else { return table };
+    let path = table.definition.path.clone();
+    let Some(mut earlier) = earlier.filter(|earlier| is_same_place(&earlier.path, &path)).cloned() else {
+        return table;
+    };
+    // A link may lead elsewhere later, so the spelling that was given last is the one to follow.
+    if earlier.path.trim_end_matches('/') != path.trim_end_matches('/') {
+        earlier.path = path;
+    }
     NewTable {
-        definition: table.definition.or(earlier.clone()),
+        definition: table.definition.or(earlier),
         sampling: table.sampling.or(SampleRecord::options_of(former.sample.as_ref())),
         following: table.following.or(former.source.options),
         reset: false,

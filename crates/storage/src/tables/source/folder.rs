@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | new, or overwritten | takes it in |
 //! | still being written | leaves it for later |
-//! | a compaction of files that are still there | has either it or them, and never both |
+//! | a compaction of files that are still there | has either it or them, and fails if neither would give each row once |
 //! | gone | drops it if removals are accepted, and otherwise keeps it as *lost*, which no job can read |
 
 use std::collections::HashSet;
@@ -17,8 +17,8 @@ use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::compaction::{self, Compaction, Found};
-use super::unfinished::is_unfinished;
+use super::compaction::{self, Compaction, Ledger};
+use super::unfinished::{ends_within_a_line, is_unfinished};
 use super::{CHEAP_FILES_MAX, Occasion, Snapshot, SnapshotSource, SourceState};
 use crate::objects::Address;
 use crate::tables::column_names::find_field;
@@ -28,7 +28,7 @@ use crate::tables::indexing::indexing_threads;
 use crate::tables::inspection::{BlockSizes, in_parallel};
 use crate::tables::names::is_known_not_to_be_data;
 use crate::tables::refresh::with_lost_files;
-use crate::tables::{Table, build, text};
+use crate::tables::{Table, build, is_same_place, text};
 
 /// HDFS takes a request for each folder.
 const CHEAP_HDFS_FOLDERS_MAX: usize = 32;
@@ -77,7 +77,7 @@ impl SnapshotSource for FolderSource {
 
     fn snapshot(&self, previous: Option<&Table>, occasion: Occasion) -> Result<Snapshot, Failure> {
         let definition = &self.definition;
-        let previous = previous.filter(|previous| previous.definition().path == definition.path);
+        let previous = previous.filter(|previous| is_same_place(&previous.definition().path, &definition.path));
         indexing_threads(definition)?.install(|| {
             let (mut folder, mut listed) = self.list_consistently(previous)?;
             let mut listings = 1;
@@ -156,9 +156,17 @@ impl FolderSource {
 
 impl Comparison<'_> {
     fn index(&self) -> Result<(Table, Selection), Failure> {
-        let unfinished = self.unfinished_files()?;
         let known = self.previous.map_or(&[][..], |previous| &previous.index.layout.refresh_info.compactions);
-        let mut selection = self.select(&unfinished, known, Vec::new());
+        let indexed = HashSet::from_iter(self.previous_files());
+        let mut ledger = Ledger::new(self.folder, self.listed, known, &indexed, self.occasion.accepts_removals());
+        let mut new = Vec::from_iter(self.listed.iter().filter(|file| !indexed.contains(file) && !ledger.knows(file)));
+        new.retain(|file| !is_known_not_to_be_data(&file.path));
+        let unfinished = self.unfinished_files(&new)?;
+        let unfinished_paths = paths_of(&unfinished);
+        new.retain(|file| has_data(file) && !unfinished_paths.contains(file.path.as_str()));
+        ledger.recognise(&new)?;
+
+        let mut selection = self.select(&unfinished, &mut ledger)?;
         let reusable = self.previous.filter(|it| it.definition().reads_like(self.definition) && !it.is_outdated());
         if let Some(unchanged) =
             reusable.filter(|it| self.occasion != Occasion::Add && selection.is_indexed_by(&it.index))
@@ -170,11 +178,15 @@ impl Comparison<'_> {
         if self.previous.is_none() && (self.occasion == Occasion::Reset || self.listed.len() > CHEAP_FILES_MAX) {
             return Ok((table, selection));
         }
-        // Only an index of the new files can show that they are compactions.
-        let Found { compactions, partial_outputs } = compaction::find(self.previous, &table)?;
-        if !compactions.is_empty() || !partial_outputs.is_empty() {
-            selection = self.select(&unfinished, &[known, &compactions].concat(), partial_outputs);
-            table = self.build(reusable, &selection)?;
+        if new.iter().any(|file| !ledger.knows(file)) {
+            // Only an index of the new files can show that they are compactions, alone or with outputs that came earlier.
+            let with_parts = self.with_parts(&selection, &ledger).map(|it| self.build(reusable, &it)).transpose()?;
+            let found = compaction::find(self.previous, with_parts.as_ref().unwrap_or(&table), &ledger)?;
+            if !found.is_empty() {
+                found.iter().for_each(|compaction| ledger.add(compaction));
+                selection = self.select(&unfinished, &mut ledger)?;
+                table = self.build(reusable, &selection)?;
+            }
         }
         if let Some(previous) = self.previous.filter(|it| self.occasion != Occasion::Add && !it.is_outdated()) {
             refuse_other_reading(previous, &table)?;
@@ -182,62 +194,58 @@ impl Comparison<'_> {
         Ok((table, selection))
     }
 
+    /// The same selection with the ledger's [parts](Ledger::parts) taken too, if it has any.
+    fn with_parts(&self, selection: &Selection, ledger: &Ledger) -> Option<Selection> {
+        ledger.parts().next()?;
+        let wanted = HashSet::<_>::from_iter(selection.taken.iter().chain(ledger.parts()));
+        let taken = self.listed.iter().filter(|file| wanted.contains(file)).cloned().collect();
+        Some(Selection { taken, lost: selection.lost.clone(), ..Selection::default() })
+    }
+
     fn previous_files(&self) -> impl Iterator<Item = &FileEntry> {
         self.previous.into_iter().flat_map(|previous| previous.index.layout.files.iter())
     }
 
-    fn unfinished_files(&self) -> Result<Vec<FileEntry>, Failure> {
-        let (indexed, paths) = (HashSet::<_>::from_iter(self.previous_files()), paths_of(self.previous_files()));
+    fn unfinished_files(&self, new: &[&FileEntry]) -> Result<Vec<FileEntry>, Failure> {
+        let paths = paths_of(self.previous_files());
         // Whoever adds a table is told at once if a file that it had, or that it starts with, is cut short.
         let is_asked_for = |file: &FileEntry| self.occasion == Occasion::Add && paths.contains(file.path.as_str());
-        let may_be_cut_short = self.previous.is_some();
-        let new = self.listed.iter().filter(|file| !indexed.contains(file) && !is_known_not_to_be_data(&file.path));
-        let new = Vec::from_iter(new.filter(|file| !is_asked_for(file)));
-        let found =
-            in_parallel(&new, |&file| Ok(is_unfinished(self.folder, file, may_be_cut_short)?.then(|| file.clone())))?;
-        let unfinished = Vec::from_iter(found.into_iter().flatten());
+        let found = in_parallel(new, |&file| {
+            let may_be_cut_short = self.previous.is_some() && !is_asked_for(file);
+            Ok(is_unfinished(self.folder, file, may_be_cut_short)?.then(|| file.clone()))
+        })?;
+        let mut unfinished = Vec::from_iter(found.into_iter().flatten());
         // A program may add a file that it has flushed and not closed. A table of nothing would be no use to it.
         let is_all = || self.listed.iter().filter(|file| has_data(file)).all(|file| unfinished.contains(file));
-        Ok(if matches!(self.occasion, Occasion::Add | Occasion::Reset) && is_all() { Vec::new() } else { unfinished })
+        if matches!(self.occasion, Occasion::Add | Occasion::Reset) && is_all() {
+            unfinished.retain(|file| is_asked_for(file) && ends_within_a_line(self.folder, file));
+        }
+        Ok(unfinished)
     }
 
-    fn select(
-        &self,
-        unfinished: &[FileEntry],
-        compactions: &[Compaction],
-        partial_outputs: Vec<FileEntry>,
-    ) -> Selection {
-        let (listed, indexed) = (HashSet::<_>::from_iter(self.listed), HashSet::<_>::from_iter(self.previous_files()));
-        let mut selection =
-            Selection { unfinished: unfinished.to_vec(), duplicates: partial_outputs, ..Selection::default() };
-        for compaction @ Compaction { inputs, outputs } in compactions {
-            let remaining = Vec::from_iter(inputs.iter().filter(|file| listed.contains(file)).cloned());
-            if remaining.is_empty() || !outputs.iter().all(|file| listed.contains(file)) {
-                continue;
-            }
-            // The deletion of the first input is the compaction's commit.
-            let is_committed =
-                indexed.contains(&outputs[0]) || remaining.len() < inputs.len() && self.occasion.accepts_removals();
-            selection.duplicates.extend(if is_committed { remaining } else { outputs.clone() });
-            selection.compactions.push(compaction.clone());
-        }
-        let left_out = HashSet::<_>::from_iter(unfinished.iter().chain(&selection.duplicates));
+    fn select(&self, unfinished: &[FileEntry], ledger: &mut Ledger) -> Result<Selection, Failure> {
+        ledger.settle()?;
+        let (compactions, listed) = (ledger.unfinished_compactions()?, HashSet::<_>::from_iter(self.listed));
+        let (mut left_out, is_replaced) = (HashSet::<_>::from_iter(ledger.left_out()), ledger.replaced());
+        let duplicates = self.listed.iter().filter(|file| left_out.contains(file)).cloned().collect();
+        left_out.extend(unfinished);
         let mut taken = Vec::from_iter(self.listed.iter().filter(|file| !left_out.contains(file)).cloned());
 
         let (taken_paths, rewritten_paths) = (paths_of(taken.iter().filter(|it| has_data(it))), paths_of(unfinished));
         let is_lost = |file: &&FileEntry| {
             let is_missing = has_data(file) && !listed.contains(file) && !taken_paths.contains(file.path.as_str());
-            is_missing && (!self.occasion.accepts_removals() || rewritten_paths.contains(file.path.as_str()))
+            let is_rewritten = rewritten_paths.contains(file.path.as_str()) && !is_replaced(file);
+            is_missing && (!self.occasion.accepts_removals() || is_rewritten)
         };
         let lost = Vec::from_iter(self.previous_files().filter(is_lost).cloned());
         // A file that has been emptied is as lost as one that has been deleted.
         let lost_paths = paths_of(&lost);
         taken.retain(|file| !lost_paths.contains(file.path.as_str()));
-        Selection { taken, lost, ..selection }
+        Ok(Selection { taken, lost, unfinished: unfinished.to_vec(), duplicates, compactions })
     }
 
     fn build(&self, reusable: Option<&Table>, selection: &Selection) -> Result<Table, Failure> {
-        let mut index = match self.previous.filter(|_| self.occasion != Occasion::Add) {
+        let mut index = match self.previous.filter(|_| self.occasion != Occasion::Add || !selection.lost.is_empty()) {
             // A table whose files have all gone keeps its columns.
             Some(previous) if !selection.taken.iter().any(has_data) => {
                 let mut index = build::without_rows((**previous.schema()).clone());

@@ -39,11 +39,21 @@ pub(super) fn is_unfinished(folder: &Folder, entry: &FileEntry, may_be_cut_short
         let is_recent = may_be_cut_short && age(&metadata()?) < ABANDONED_AFTER;
         return Ok(!has_footer && (is_recent || has_writer(&file) == Some(true)));
     }
-    if let Some(has_writer) = has_writer(&file) {
-        return Ok(has_writer);
+    match has_writer(&file) {
+        Some(true) => return Ok(true),
+        // Its writer may have finished since the listing. A file that was listed as empty is never read, so check here.
+        Some(false) => return folder.open(entry).map(|_| false),
+        None => {}
     }
     std::thread::sleep(QUIET_PERIOD.saturating_sub(age(&metadata()?)));
     Ok(folder.fingerprint_of(&metadata()?) != entry.fingerprint)
+}
+
+/// Whether the file is plain text that stops in the middle of a line, or before its first.
+pub(super) fn ends_within_a_line(folder: &Folder, entry: &FileEntry) -> bool {
+    let suffix = Suffix::of(&entry.path);
+    let last_byte = || folder.open(entry).ok()?.read(entry.size_bytes.checked_sub(1)?, 1).ok()?.first().copied();
+    suffix.format() != Some(Format::Parquet) && suffix.compression.is_none() && last_byte() != Some(b'\n')
 }
 
 /// How long ago the file was last written to. A time in the future counts by its distance too, so that none is young for ever.

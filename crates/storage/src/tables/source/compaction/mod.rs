@@ -1,24 +1,28 @@
 //! Recognises new files that hold the rows of older ones, which their writer has yet to delete.
 //!
 //! The indexes screen the candidates: the inputs are neighbours among the files of the outputs' partition that lie within
-//! the outputs' bounds, and their rows add up exactly (for text, their bytes). Rows that are read from both sides then
+//! the outputs' bounds, and their rows add up exactly (for text, their bytes). All the rows of both sides then
 //! confirm the match, so an ordinary append is never held back for its size alone. [`origins`] looks for the
-//! compactions whose sizes do not add up.
+//! compactions whose sizes do not add up. The [`Ledger`] remembers what was found, and chooses the files to take.
 
+mod cover;
+mod ledger;
 mod origins;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::ptr;
 
-use arrow::array::{Array, ArrayRef, make_comparator};
-use arrow::compute::{SortOptions, cast};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, make_comparator};
+use arrow::compute::kernels::substring::substring;
+use arrow::compute::{SortOptions, cast, nullif};
+use arrow::datatypes::{DataType, Float64Type};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use firstlight_model::{BlockId, Failure};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::ledger::{Compaction, Ledger};
 use crate::tables::column_names::find_field;
 use crate::tables::files::FileEntry;
 use crate::tables::index::PAGE_BLOCKS;
@@ -28,18 +32,12 @@ use crate::tables::{ColumnStatistics, Format, Table, partitions};
 
 /// About how many of the outputs' rows are kept, by their hash, to look the inputs' rows up in.
 const KEPT_HASHES: u64 = 4 << 20;
-/// Parquet outputs with more rows are not read. So large a count does not match by chance, beside every column's bounds.
-const READ_ROWS_MAX: u64 = 256 << 20;
+/// Writers shorten the bounds of long text, each in its own way. So many bytes at its start are the value's own.
+const WHOLE_BOUND_BYTES: u64 = 15;
+/// Text is measured in bytes, and so many stand for a row.
+const TEXT_ROW_BYTES: u64 = 16;
 /// Fewer different rows than this may well be written twice on purpose.
 const DISTINCT_ROWS_MIN: usize = 256;
-
-/// Files that hold the same rows.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Compaction {
-    pub(super) inputs: Vec<FileEntry>,
-    /// At least one.
-    pub(super) outputs: Vec<FileEntry>,
-}
 
 /// A file that has records, in one version of its table.
 #[derive(Clone)]
@@ -59,25 +57,37 @@ struct Search<'a> {
     files: Vec<IndexedFile<'a>>,
     /// For each file that can be read, its blocks in `table`.
     readable: HashMap<&'a FileEntry, Range<BlockId>>,
+    /// The files that may be outputs.
+    new: HashSet<&'a FileEntry>,
 }
 
-/// What a search has found among the new files.
-#[derive(Default)]
-pub(super) struct Found {
-    pub compactions: Vec<Compaction>,
-    /// Files that have only rows of older ones, but not all of those, and so cannot replace them.
-    pub partial_outputs: Vec<FileEntry>,
+/// The count and the sum of some rows' hashes, which are the same in any order and any division into files.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct RowsDigest {
+    count: usize,
+    sum: u128,
 }
 
-/// The compactions whose outputs `table` has gained since `previous`, and some of whose inputs it has too.
-pub(super) fn find(previous: Option<&Table>, table: &Table) -> Result<Found, Failure> {
-    let (mut files, mut new) = (previous.map(files_of).unwrap_or_default(), files_of(table));
-    let readable = new.iter().filter(|file| !file.is_lost).map(|file| (file.entry, file.blocks.clone())).collect();
+/// The compactions whose outputs `table` has gained since `previous`, and some of whose inputs it has too. The `ledger`
+/// has chosen the files of `table`.
+pub(super) fn find(previous: Option<&Table>, table: &Table, ledger: &Ledger) -> Result<Vec<Compaction>, Failure> {
+    let (mut files, mut gained) = (previous.map(files_of).unwrap_or_default(), files_of(table));
+    let readable = gained.iter().filter(|file| !file.is_lost).map(|file| (file.entry, file.blocks.clone()));
+    let (readable, is_replaced) = (HashMap::<_, _>::from_iter(readable), ledger.replaced());
+    files.retain(|file| !is_replaced(file.entry));
+    // A file that was only touched must not pass for both an input that is gone and a new file.
+    let by_name = HashMap::<_, _>::from_iter(readable.keys().map(|&entry| ((&entry.path, entry.size_bytes), entry)));
+    for file in &mut files {
+        file.entry = by_name.get(&(&file.entry.path, file.entry.size_bytes)).unwrap_or(&file.entry);
+    }
     let known = HashSet::<_>::from_iter(files.iter().map(|file| file.entry));
-    new.retain(|file| !known.contains(file.entry));
-    files.extend(new.iter().cloned());
+    gained.retain(|file| !known.contains(file.entry));
+    files.extend(gained.iter().cloned());
     files.sort_by(|a, b| natural_order(&a.entry.path, &b.entry.path));
-    let search = Search { previous, table, files, readable };
+    let parts = HashSet::<_>::from_iter(ledger.parts());
+    let (new, promoted): (Vec<_>, Vec<_>) =
+        gained.into_iter().partition(|file| !ledger.knows(file.entry) || parts.contains(file.entry));
+    let search = Search { previous, table, files, readable, new: new.iter().map(|file| file.entry).collect() };
 
     let alone = in_parallel(&new, |file| search.compaction_into(std::slice::from_ref(file)))?;
     let mut by_partition = BTreeMap::<_, Vec<_>>::new();
@@ -86,15 +96,16 @@ pub(super) fn find(previous: Option<&Table>, table: &Table) -> Result<Found, Fai
     }
     let together = in_parallel(&Vec::from_iter(by_partition), |(partition, files)| {
         match if files.len() > 1 { search.compaction_into(files)? } else { None } {
-            Some(compaction) => Ok(Found { compactions: vec![compaction], ..Found::default() }),
+            Some(compaction) => Ok(vec![compaction]),
             None => unless_corrupt(search.trace(partition, files)),
         }
     })?;
-    let mut found = Found { compactions: alone.into_iter().flatten().collect(), ..Found::default() };
-    for Found { compactions, partial_outputs } in together {
-        found.compactions.extend(compactions);
-        found.partial_outputs.extend(partial_outputs);
-    }
+    let mut found = Vec::from_iter(alone.into_iter().flatten().chain(together.into_iter().flatten()));
+
+    // An input that was left out is taken again once its output is gone. But that may have been merged into a new file.
+    let outputs = HashSet::<_>::from_iter(found.iter().flat_map(|compaction| &compaction.outputs));
+    let appended = Vec::from_iter(new.iter().filter(|it| !outputs.contains(it.entry) && !parts.contains(it.entry)));
+    found.extend(unless_corrupt(search.absorbed(&promoted, &appended))?);
     Ok(found)
 }
 
@@ -141,16 +152,8 @@ impl Search<'_> {
         candidates.retain(|file| !is_output.contains(&ptr::from_ref(file.entry)));
         let mut runs = runs_of_size(&candidates, size);
         runs.retain(|run| run.len() > outputs.len() && run.iter().any(|it| self.readable.contains_key(it.entry)));
-        let is_too_large = self.table.format() == Format::Parquet && size > READ_ROWS_MAX;
-        let inputs = match runs.first() {
-            None => None,
-            Some(&run) if is_too_large => Some(run),
-            Some(_) => unless_corrupt(self.first_copied(&runs, outputs, size))?,
-        };
-        Ok(inputs.map(|inputs| Compaction {
-            inputs: inputs.iter().map(|file| file.entry.clone()).collect(),
-            outputs: outputs.iter().map(|file| file.entry.clone()).collect(),
-        }))
+        let inputs = if runs.is_empty() { None } else { unless_corrupt(self.first_copied(&runs, outputs, size))? };
+        Ok(inputs.map(|inputs| Compaction::whole(entries_of(inputs.iter().copied()), entries_of(outputs))))
     }
 
     /// Drops the candidates of one `version` that are known to have a value outside the outputs' range, in any column.
@@ -193,42 +196,130 @@ impl Search<'_> {
         (0..fields.len()).filter(|&column| !partitions::sets(&input.entry.path, fields[column].name())).collect()
     }
 
-    /// The first of `runs` in which each file that is still there starts with a block of rows that the outputs have.
+    /// The first of `runs` that has just the rows of the outputs, as far as its files are still there.
     fn first_copied<'r, 'f>(
         &self,
         runs: &[&'r [&'f IndexedFile<'f>]],
         outputs: &[IndexedFile],
         size: u64,
     ) -> Result<Option<&'r [&'f IndexedFile<'f>]>, Failure> {
-        let columns = self.stored_columns(runs[0][0]);
-        let hashes = |block| row_hashes(self.table, block, &columns, size.div_ceil(KEPT_HASHES), usize::MAX);
-        let blocks = Vec::from_iter(outputs.iter().flat_map(|file| file.blocks.clone()));
-        let mut copies = HashMap::<u64, usize>::new();
-        for hash in in_parallel(&blocks, |&block| hashes(block))?.into_iter().flatten() {
-            *copies.entry(hash).or_default() += 1;
-        }
-        // With no earlier version, nothing shows that the outputs came after the inputs.
-        if self.previous.is_none() && !are_distinct(copies.len(), copies.values().sum()) {
+        let (columns, one_in) = (self.stored_columns(runs[0][0]), self.rows_in(size).div_ceil(KEPT_HASHES));
+        let (copies, digest) = self.read_rows(&self.blocks_of(outputs), &columns, one_in)?;
+        let distinct = copies.chunk_by(u64::eq).count();
+        // With no earlier version, nothing shows that the outputs came after the inputs. And copies of a single row
+        // match whenever their count does.
+        let is_one_row = copies.first().is_some_and(|&row| u128::from(row) * digest.count as u128 == digest.sum);
+        if is_one_row || self.previous.is_none() && !are_distinct(distinct, copies.len()) {
             return Ok(None);
         }
-        'runs: for &run in runs {
-            let mut unmatched = HashMap::new();
-            for blocks in run.iter().filter_map(|file| self.readable.get(file.entry)) {
-                for hash in hashes(blocks.start)? {
-                    match unmatched.entry(hash).or_insert_with(|| copies.get(&hash).copied().unwrap_or(0)) {
-                        0 => continue 'runs,
-                        count => *count -= 1,
-                    }
-                }
+        for &run in runs {
+            let blocks = self.blocks_of(run.iter().copied());
+            // One block rules out nearly every run that is not the one.
+            if !is_within(&self.read_rows(&blocks[..1], &columns, one_in)?.0, &copies) {
+                continue;
             }
-            return Ok(Some(run));
+            let (rows, of_run) = self.read_rows(&blocks, &columns, one_in)?;
+            let is_all_there = run.iter().all(|file| self.readable.contains_key(file.entry));
+            if of_run == digest || !is_all_there && is_within(&rows, &copies) {
+                return Ok(Some(run));
+            }
         }
         Ok(None)
+    }
+
+    /// A partial compaction for each of the `promoted` files whose rows are all in `appended` ones.
+    fn absorbed(&self, promoted: &[IndexedFile], appended: &[&IndexedFile]) -> Result<Vec<Compaction>, Failure> {
+        let mut found = Vec::new();
+        let partition = |file: &IndexedFile| partitions::folder_of(&file.entry.path).to_owned();
+        for files in promoted.chunk_by(|a, b| partition(a) == partition(b)) {
+            let hosts = Vec::from_iter(appended.iter().filter(|it| files[0].entry.path.starts_with(&partition(it))));
+            let size = hosts.iter().map(|file| file.size).sum();
+            if files.iter().all(|file| file.size >= size) {
+                continue;
+            }
+            let (columns, one_in) = (self.stored_columns(&files[0]), self.rows_in(size).div_ceil(KEPT_HASHES));
+            let rows_of = |file: &IndexedFile| Ok(self.read_rows(&self.blocks_of([file]), &columns, one_in)?.0);
+            let of_hosts = in_parallel(&hosts, |host| rows_of(host))?;
+            let mut hosted = of_hosts.concat();
+            hosted.sort_unstable();
+            for file in files.iter().filter(|file| file.size < size) {
+                let rows = rows_of(file)?;
+                if are_distinct(rows.chunk_by(u64::eq).count(), rows.len()) && is_within(&rows, &hosted) {
+                    let has_any = |hosted: &[u64]| rows.iter().any(|row| hosted.binary_search(row).is_ok());
+                    let sources = hosts.iter().zip(&of_hosts).filter(|(_, hosted)| has_any(hosted));
+                    found.push(Compaction::partial(entries_of(sources.map(|(host, _)| **host)), file.entry.clone()));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The blocks of those of `files` that can be read.
+    fn blocks_of<'f>(&self, files: impl IntoIterator<Item = &'f IndexedFile<'f>>) -> Vec<BlockId> {
+        files.into_iter().filter_map(|file| self.readable.get(file.entry).cloned()).flatten().collect()
+    }
+
+    /// About how many rows files of this total `size` have.
+    fn rows_in(&self, size: u64) -> u64 {
+        if self.table.format() == Format::Parquet { size } else { size.div_ceil(TEXT_ROW_BYTES) }
+    }
+
+    /// The [chosen] hashes of the rows of `blocks`, in order, and the digest of all their rows.
+    fn read_rows(&self, blocks: &[BlockId], columns: &[usize], one_in: u64) -> Result<(Vec<u64>, RowsDigest), Failure> {
+        let read = in_parallel(blocks, |&block| {
+            let rows = row_hashes(self.table, block, columns, usize::MAX)?;
+            Ok((chosen(&rows, one_in), RowsDigest::of(&rows)))
+        })?;
+        let digest = RowsDigest::total(read.iter().map(|(_, digest)| *digest));
+        let mut rows = Vec::from_iter(read.into_iter().flat_map(|(rows, _)| rows));
+        rows.sort_unstable();
+        Ok((rows, digest))
+    }
+}
+
+impl RowsDigest {
+    fn of(hashes: &[u64]) -> RowsDigest {
+        RowsDigest { count: hashes.len(), sum: hashes.iter().map(|&hash| u128::from(hash)).sum() }
+    }
+
+    fn total(digests: impl IntoIterator<Item = RowsDigest>) -> RowsDigest {
+        let add = |a: RowsDigest, b: RowsDigest| RowsDigest { count: a.count + b.count, sum: a.sum + b.sum };
+        digests.into_iter().fold(RowsDigest::default(), add)
+    }
+}
+
+/// The hashes that are multiples of `one_in`, so that both sides of a compaction keep the same rows.
+fn chosen(hashes: &[u64], one_in: u64) -> Vec<u64> {
+    hashes.iter().copied().filter(|hash| hash.is_multiple_of(one_in)).collect()
+}
+
+/// Whether `all` has each of `some` at least as often. Both are in order.
+fn is_within(some: &[u64], all: &[u64]) -> bool {
+    some.chunk_by(u64::eq).all(|copies| all[all.partition_point(|&hash| hash < copies[0])..].starts_with(copies))
+}
+
+fn entries_of<'f>(files: impl IntoIterator<Item = &'f IndexedFile<'f>>) -> Vec<FileEntry> {
+    files.into_iter().map(|file| file.entry.clone()).collect()
+}
+
+/// What of these bounds any writer would have given for the same values.
+fn comparable(bounds: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    match bounds.data_type() {
+        kind if kind.is_string() || kind.is_binary() => {
+            substring(&cast(bounds, &DataType::Binary)?, 0, Some(WHOLE_BOUND_BYTES))
+        }
+        // An infinite bound may stand for a NaN, which is not looked for in every file.
+        kind if kind.is_floating() => {
+            let floats = cast(bounds, &DataType::Float64)?;
+            nullif(bounds, &BooleanArray::from_unary(floats.as_primitive::<Float64Type>(), f64::is_infinite))
+        }
+        _ => Ok(bounds.clone()),
     }
 }
 
 /// Tells whether an entry of `old` is known to lie beyond all of `new`: below them on `side` 0, and above them on 1.
 fn beyond(new: &ArrayRef, side: usize, old: &ArrayRef) -> Option<impl Fn(usize) -> bool + use<>> {
+    let (new, old) = (&comparable(new).ok()?, &comparable(old).ok()?);
     // In this order the outermost bound comes first, and an unknown one before that.
     let order = SortOptions { descending: side == 1, nulls_first: true };
     let (among_new, with_old) = (make_comparator(new, new, order).ok()?, make_comparator(new, old, order).ok()?);
@@ -250,14 +341,8 @@ fn runs_of_size<'r, 'f>(files: &'r [&'f IndexedFile<'f>], size: u64) -> Vec<&'r 
     runs
 }
 
-/// The hashes of a block's rows that are multiples of `one_in`, so that both sides of a compaction keep the same rows.
-fn row_hashes(
-    table: &Table,
-    block: BlockId,
-    columns: &[usize],
-    one_in: u64,
-    batches_max: usize,
-) -> Result<Vec<u64>, Failure> {
+/// The hashes of the rows of a block's first batches.
+fn row_hashes(table: &Table, block: BlockId, columns: &[usize], batches_max: usize) -> Result<Vec<u64>, Failure> {
     let failure = |error: ArrowError| Failure::Permanent(format!("cannot compare rows: {error}"));
     let types = Vec::from_iter(columns.iter().map(|&column| table.schema().field(column).data_type()));
     let converter = RowConverter::new(types.iter().map(|&it| SortField::new(it.clone())).collect()).map_err(failure)?;
@@ -266,7 +351,7 @@ fn row_hashes(
         let plain =
             batch?.columns().iter().zip(&types).map(|(values, to)| cast(values, to)).collect::<Result<Vec<_>, _>>();
         let rows = plain.and_then(|plain| converter.convert_columns(&plain)).map_err(failure)?;
-        hashes.extend(rows.iter().map(|row| xxh3_64(row.data())).filter(|hash| hash.is_multiple_of(one_in)));
+        hashes.extend(rows.iter().map(|row| xxh3_64(row.data())));
     }
     Ok(hashes)
 }
