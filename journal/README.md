@@ -83,6 +83,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 09 [How much of DataFusion to use](09-sql.md)
 - 14 [Users' programs: trust them with as little as possible](14-programs-and-output.md)
 - 19 [Cutting SQL into stages](19-sql-stages.md)
+- 600 [Where rows go that may go anywhere](600-where-free-rows-go.md)
 - 22 [What did not fit: hot keys, large answers and percentiles](22-what-did-not-fit.md)
 - 60 [An allow-list of syntax, and names that keep their meaning](60-allowed-syntax.md)
 - 66 [Containing a greedy query](66-containing-a-query.md)
@@ -203,6 +204,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 186 [What the lakes' libraries cost, and how little of them is used](186-the-lakes-libraries.md)
 - 187 [History and a live stream](187-history-and-a-live-stream.md)
 - 188 [What the bytes can tell of a compaction, and of a commit](188-what-the-bytes-can-tell.md)
+- 601 [Choosing a folder's files together](601-choosing-a-folders-files-together.md)
 
 ## Clients
 

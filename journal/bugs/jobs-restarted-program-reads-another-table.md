@@ -1,6 +1,6 @@
 # A program that starts again after an upgrade reads whichever table now has its table's name
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -11,4 +11,4 @@
 
 **Cause.** `means_the_same` in `node/src/operations/restart.rs` compares tables only for `Work::Sql`.
 
-**Tried.** Nothing yet.
+**Fix.** A program's table is compared as a query's are.

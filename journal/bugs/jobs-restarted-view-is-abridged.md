@@ -1,6 +1,6 @@
 # A long `CREATE VIEW` that starts again after an upgrade saves a view without the middle of its text
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -12,4 +12,5 @@ had 836 of the codes from then on. The moment is short, since such a job is.
 **Cause.** `submission_of` in `node/src/operations/restart.rs` plans `plan.statement`, which is abridged to 32 KiB. If both cuts fall within strings or comments,
 that still parses. `means_the_same` compares `work`, which for a view is only `SELECT 'Created view …'`, and never `change`.
 
-**Tried.** Nothing yet.
+**Fix.** A statement that may have been abridged is never planned again. Its job ends with `resubmit`, since only the client has the whole
+text.

@@ -1,6 +1,6 @@
 # Adding a table again while the store refuses its index forgets a compaction
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of folders and estimates
@@ -8,6 +8,7 @@
 
 **How it showed.** 4,006 rows became 6,009.
 
-**Cause.** Any failure to read the former index was taken for its absence. (By reading.)
+**Cause.** Any failure to read the former index was taken for its absence.
 
-**Tried.** Nothing yet.
+**Fix.** A failure that may pass now fails the add. Only an index that is lost or damaged is done without, and its compactions are then
+still forgotten.

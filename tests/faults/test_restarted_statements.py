@@ -9,18 +9,14 @@ import pytest
 import functions
 from firstlight import Job, program
 from support.binary import another_build
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import SMALL, folder_of, parquet
 from support.machines import NO_REPLY
 from support.processes import is_running, trap, wait_until
 from support.scans import answer
 
-BUG = known_bug("jobs-restarted-view-is-abridged", match="the view has")
-OTHER_TABLE = known_bug("jobs-restarted-program-reads-another-table", match="it ended with .*Hull")
 
-
-@pytest.mark.parametrize("codes", [pytest.param(2000, marks=BUG, id="long"), pytest.param(500, id="control")])
+@pytest.mark.parametrize("codes", [pytest.param(2000, id="long"), pytest.param(500, id="control")])
 def test_a_view_that_is_saved_after_an_upgrade_has_its_whole_text(firstlight, tmp_path, codes):
     listed = ",".join(f"'{number:036}'" for number in range(codes))
     sql = f"CREATE VIEW watched AS SELECT * FROM range({codes}) AS r(i) WHERE lpad(i::VARCHAR, 36, '0') IN ({listed})"
@@ -43,7 +39,7 @@ def test_a_view_that_is_saved_after_an_upgrade_has_its_whole_text(firstlight, tm
         assert found == [{"n": codes}], f"the view has {found} of {codes} rows"
 
 
-@pytest.mark.parametrize("case", [pytest.param("replaced", marks=OTHER_TABLE), "control"])
+@pytest.mark.parametrize("case", ["replaced", "control"])
 def test_a_program_starts_again_only_on_the_table_that_it_meant(firstlight, tmp_path, case):
     with running_cluster(firstlight, tmp_path, nodes=1, **SMALL) as cluster:
         (listing,), hold = cluster.api.json("GET", "/v1/nodes"), tmp_path / "hold"

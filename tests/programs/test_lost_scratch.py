@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -77,6 +78,7 @@ def test_a_python_job_outlives_one_killing_of_a_nodes_workers(tmp_path, monkeypa
     """No function ever fails, and each process is killed once."""
     (tmp_path / "core_functions.py").write_text(FUNCTIONS)
     monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.delitem(sys.modules, "core_functions", raising=False)
     functions = import_module("core_functions")
     job = firstlight.Job(map=functions.slowly, combine=functions.total, reduce=functions.total)
     body = program.submission(job, write_lines(tmp_path / "lines", 60, 100), [], None, "2m")

@@ -173,7 +173,7 @@ def test_an_input_that_grows_after_it_was_merged_is_refused(cluster, tmp_path):
     folder.check()
 
 
-@pytest.mark.parametrize("spelling", ["files/", "other/../files", "link"])
+@pytest.mark.parametrize("spelling", ["./files", "other/../files", "link"])
 def test_another_spelling_of_the_path_forgets_no_compaction_and_no_option(cluster, tmp_path, spelling):
     folder = Folder(cluster, tmp_path / "files")
     (tmp_path / "other").mkdir()

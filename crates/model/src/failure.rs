@@ -57,10 +57,17 @@ impl Failure {
     }
 }
 
+/// The room that an abridged text keeps for saying so.
+const NOTE_BYTES_MAX: usize = 48;
+
+/// Whether [`abridge`] may have made this `text` of a longer one.
+pub fn may_be_abridged(text: &str, bytes_max: usize) -> bool {
+    text.len() + NOTE_BYTES_MAX >= bytes_max
+}
+
 /// Cuts the middle out of a text of over `bytes_max`, and says so. The start of an error says what happened, and its
 /// end what to do. Abridging twice changes nothing more.
 pub fn abridge(text: String, bytes_max: usize) -> String {
-    const NOTE_BYTES_MAX: usize = 48;
     if text.len() <= bytes_max {
         return text;
     }

@@ -38,7 +38,7 @@ const EVERY_MIN: Duration = Duration::from_millis(10);
 const EVERY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// How much of a statement a plan keeps for listings, beside the text that it runs.
-const LISTED_TEXT_BYTES_MAX: usize = 32 << 10;
+pub(super) const LISTED_TEXT_BYTES_MAX: usize = 32 << 10;
 
 /// How long busy nodes keep to one seed. An unlucky sample then misleads no one for long.
 const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);

@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use firstlight_model::api::{Answer, Event, StopReason, Submission};
 use firstlight_model::saved::Session;
-use firstlight_model::{Failure, JobId, PinnedTable, Plan, Work, mix};
+use firstlight_model::{Failure, JobId, PinnedTable, Plan, Source, Work, may_be_abridged, mix};
 use firstlight_protocol::{JobState, RestartStep};
 use firstlight_sql::Planned;
 
+use super::planning::LISTED_TEXT_BYTES_MAX;
 use super::submit::Submitter;
 use crate::cluster::versions::has_outlived_build;
 use crate::jobs::event::{Delivery, EncodedEvent};
@@ -98,7 +99,8 @@ impl Submitter {
     /// A name may have meant a temporary relation of a session that is gone. So views and saved tables must be just as they
     /// were, and only added tables and streams may have moved on.
     async fn means_the_same(&self, former: &Plan, plan: &Plan) -> Result<bool, Failure> {
-        for before in former.tables().filter(|_| matches!(former.work, Work::Sql(_))) {
+        let reads_a_path = matches!(&former.work, Work::Program(program) if matches!(program.input, Source::Lines(_)));
+        for before in former.tables().filter(|_| !reads_a_path) {
             let Some(now) = plan.tables().find(|now| now.name == before.name) else { return Ok(false) };
             if now.version != before.version && !Box::pin(self.are_of_one_table(before, now)).await? {
                 return Ok(false);
@@ -124,6 +126,9 @@ impl Submitter {
 /// The request that `plan` was made for. A receipt describes one plan, a session's change needs its session, and a sample's
 /// keeper starts its own builds again.
 fn submission_of(plan: &Plan) -> Option<Submission> {
+    if plan.statement.as_ref().is_some_and(|text| may_be_abridged(text, LISTED_TEXT_BYTES_MAX)) {
+        return None;
+    }
     let mut submission = Submission { options: plan.options.clone(), ..Submission::default() };
     match &plan.work {
         Work::Sql(sql) => submission.sql = Some(plan.statement.as_ref().unwrap_or(sql).clone()),

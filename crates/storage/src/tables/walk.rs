@@ -115,7 +115,12 @@ impl Walk<'_> {
         let is_gone = |file: &ListedFile| has_vanished(&self.root.path_of(&file.entry));
         let mut files = self.directories.values().flat_map(|directory| &directory.files);
         pass >= passes
-            && self.missing.values().map(|(_, since)| since).chain(self.glimpsed.values()).all(|since| since + passes <= pass)
+            && self
+                .missing
+                .values()
+                .map(|(_, since)| since)
+                .chain(self.glimpsed.values())
+                .all(|since| since + passes <= pass)
             && !files.any(|file| by_inode.insert(file.inode, file).is_some_and(|twin| is_gone(twin) || is_gone(file)))
     }
 
