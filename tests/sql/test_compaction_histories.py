@@ -112,6 +112,18 @@ def test_an_input_is_restored(cluster, tmp_path, follow_removals):
     folder.check()
 
 
+@pytest.mark.parametrize("follow_removals", [True, False])
+@pytest.mark.parametrize("gains_a_row", [True, False])
+def test_an_input_is_written_again_with_other_bytes(cluster, tmp_path, follow_removals, gains_a_row):
+    folder = Folder(cluster, tmp_path, follow_removals=follow_removals)
+    folder.merge("m", "a", "b")
+    folder.check()
+    folder.write("a", folder.ids["a"][1:] + [99_999] * gains_a_row)
+    folder.check_refused() if gains_a_row else folder.check()
+    folder.delete("m")
+    folder.check()
+
+
 def test_an_output_is_renamed_by_a_copy_and_a_deletion(cluster, tmp_path):
     folder = Folder(cluster, tmp_path)
     folder.merge("m", "a", "b")

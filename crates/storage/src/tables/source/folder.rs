@@ -234,8 +234,8 @@ impl Comparison<'_> {
         let (taken_paths, rewritten_paths) = (paths_of(taken.iter().filter(|it| has_data(it))), paths_of(unfinished));
         let is_lost = |file: &&FileEntry| {
             let is_missing = has_data(file) && !listed.contains(file) && !taken_paths.contains(file.path.as_str());
-            let is_rewritten = rewritten_paths.contains(file.path.as_str()) && !is_replaced(file);
-            is_missing && (!self.occasion.accepts_removals() || is_rewritten)
+            let is_rewritten = rewritten_paths.contains(file.path.as_str());
+            is_missing && !is_replaced(file) && (!self.occasion.accepts_removals() || is_rewritten)
         };
         let lost = Vec::from_iter(self.previous_files().filter(is_lost).cloned());
         // A file that has been emptied is as lost as one that has been deleted.

@@ -129,6 +129,13 @@ impl<'a> Ledger<'a> {
                 }
             }
         }
+        // Any table takes in a file that has been overwritten, so that one is not lost.
+        let new_paths = HashSet::<_>::from_iter(new.iter().map(|file| &file.path));
+        for ((file, _), presence) in self.files.iter().zip(&mut self.cover.presence) {
+            if *presence == Presence::Lost && new_paths.contains(&file.path) {
+                *presence = Presence::Gone;
+            }
+        }
         self.refuse_appended(new)
     }
 
@@ -156,6 +163,10 @@ impl<'a> Ledger<'a> {
     /// Chooses the files to take. The deletion of a compaction's first input is its commit.
     pub fn settle(&mut self) -> Result<(), Failure> {
         self.cover.settle().map_err(|file| self.overlap(&self.files[file].0))
+    }
+
+    pub(super) fn entries(&self) -> impl Iterator<Item = &FileEntry> {
+        self.files.iter().map(|(entry, _)| entry)
     }
 
     pub fn knows(&self, file: &FileEntry) -> bool {
@@ -228,7 +239,7 @@ impl<'a> Ledger<'a> {
         Relation { inputs, outputs, is_partial: compaction.is_partial }
     }
 
-    fn overlap(&self, file: &FileEntry) -> Failure {
+    pub(super) fn overlap(&self, file: &FileEntry) -> Failure {
         Failure::Permanent(format!(
             "{} has some rows that other files have too, and some that they may lack, as in the middle of a compaction: \
              let that finish, or remove one side of it. To count every file, add the table again with --reset",

@@ -7,6 +7,7 @@
 
 mod cover;
 mod ledger;
+mod leftovers;
 mod origins;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -102,10 +103,13 @@ pub(super) fn find(previous: Option<&Table>, table: &Table, ledger: &Ledger) -> 
     })?;
     let mut found = Vec::from_iter(alone.into_iter().flatten().chain(together.into_iter().flatten()));
 
-    // An input that was left out is taken again once its output is gone. But that may have been merged into a new file.
     let outputs = HashSet::<_>::from_iter(found.iter().flat_map(|compaction| &compaction.outputs));
     let appended = Vec::from_iter(new.iter().filter(|it| !outputs.contains(it.entry) && !parts.contains(it.entry)));
-    found.extend(unless_corrupt(search.absorbed(&promoted, &appended))?);
+    found.extend(search.absorbed(&promoted, &appended)?);
+    let replaced_paths = HashSet::<_>::from_iter(ledger.entries().filter(|it| is_replaced(it)).map(|it| &it.path));
+    for file in appended.iter().filter(|file| replaced_paths.contains(&file.entry.path)) {
+        found.extend(search.rewritten(file, ledger)?);
+    }
     Ok(found)
 }
 
@@ -225,33 +229,6 @@ impl Search<'_> {
             }
         }
         Ok(None)
-    }
-
-    /// A partial compaction for each of the `promoted` files whose rows are all in `appended` ones.
-    fn absorbed(&self, promoted: &[IndexedFile], appended: &[&IndexedFile]) -> Result<Vec<Compaction>, Failure> {
-        let mut found = Vec::new();
-        let partition = |file: &IndexedFile| partitions::folder_of(&file.entry.path).to_owned();
-        for files in promoted.chunk_by(|a, b| partition(a) == partition(b)) {
-            let hosts = Vec::from_iter(appended.iter().filter(|it| files[0].entry.path.starts_with(&partition(it))));
-            let size = hosts.iter().map(|file| file.size).sum();
-            if files.iter().all(|file| file.size >= size) {
-                continue;
-            }
-            let (columns, one_in) = (self.stored_columns(&files[0]), self.rows_in(size).div_ceil(KEPT_HASHES));
-            let rows_of = |file: &IndexedFile| Ok(self.read_rows(&self.blocks_of([file]), &columns, one_in)?.0);
-            let of_hosts = in_parallel(&hosts, |host| rows_of(host))?;
-            let mut hosted = of_hosts.concat();
-            hosted.sort_unstable();
-            for file in files.iter().filter(|file| file.size < size) {
-                let rows = rows_of(file)?;
-                if are_distinct(rows.chunk_by(u64::eq).count(), rows.len()) && is_within(&rows, &hosted) {
-                    let has_any = |hosted: &[u64]| rows.iter().any(|row| hosted.binary_search(row).is_ok());
-                    let sources = hosts.iter().zip(&of_hosts).filter(|(_, hosted)| has_any(hosted));
-                    found.push(Compaction::partial(entries_of(sources.map(|(host, _)| **host)), file.entry.clone()));
-                }
-            }
-        }
-        Ok(found)
     }
 
     /// The blocks of those of `files` that can be read.
