@@ -34,5 +34,6 @@ Their files are known by a digest of their bytes. Inodes would do for a `chmod` 
 Listing twice doubles the cost of every poll, and never ends for a large table that keeps changing. Instead each folder's ctime is noted before it is read, and only those that have changed are read again. A still tree costs two more `stat` calls a folder.
 
 The first version accepted a busy tree after eight passes that lost no file. A file that was renamed in a tight loop was still dropped: it had always gone by the time of its `stat`, so no pass had it to lose. Such glimpses now count as losses.
+Its test then still failed once in about twenty runs, so the eight became 64. That is a matter of odds, where a still tree is a proof.
 
 Object stores have no such stamp. There, a listing of several requests is still repeated only if it lacks a file that the table had.

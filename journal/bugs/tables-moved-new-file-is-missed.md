@@ -14,4 +14,5 @@
 polls, snapshots and programs' inputs alike. On HDFS, and for over 1,000 keys in S3, a listing takes several requests, and by reading it can
 still miss a new file that is moved between them.
 
-**Cost.** Two more `stat` calls a folder, and up to eight reads of one that keeps changing, or more while files leave it. Not measured.
+**Cost.** Two more `stat` calls a folder. One that has just changed is read again until it has been still for 10 ms, or 64 times. While
+files keep leaving it, that may take a second. Not measured.

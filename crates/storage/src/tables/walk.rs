@@ -4,7 +4,7 @@
 //! So each further pass reads again the folders that have changed since, and a pass that finds none ends the listing. What
 //! it holds is then the tree as it was at one moment.
 //!
-//! A tree may never be that still. Its listing is believed once no file has gone missing for several passes.
+//! A tree may never be that still. Its listing is believed once no file has gone missing for many passes.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, Metadata};
@@ -26,8 +26,8 @@ use super::transactional;
 pub(super) const FILE_CLOCK_TICK: Duration = Duration::from_millis(10);
 
 /// A file that so many passes have not found was deleted, and is not on its way to another name.
-const CALM_PASSES: usize = 8;
-const PASSES_MAX: usize = 256;
+const CALM_PASSES: usize = 64;
+const PASSES_MAX: usize = 512;
 /// Large folders that keep changing get only this long, and so many passes at least.
 const PATIENCE: Duration = Duration::from_secs(1);
 const PASSES_MIN: usize = 3;
@@ -95,7 +95,7 @@ impl Walk<'_> {
                 return Ok(());
             }
             if pass >= PASSES_MIN && began.elapsed() > PATIENCE {
-                if self.is_calm(pass, 1) {
+                if self.is_calm(pass, pass / 2) {
                     return Ok(());
                 }
                 break;
@@ -112,7 +112,11 @@ impl Walk<'_> {
     /// Whether so many `passes` have lost no file, and none is listed under both its old and its new name.
     fn is_calm(&self, pass: usize, passes: usize) -> bool {
         let mut by_inode = HashMap::new();
-        let is_gone = |file: &ListedFile| has_vanished(&self.root.path_of(&file.entry));
+        // Links to one file have one fingerprint, which a rename changes.
+        let was_renamed = |one: &ListedFile, other: &ListedFile| {
+            one.modified == other.modified && one.entry.fingerprint != other.entry.fingerprint
+                || [one, other].iter().any(|file| has_vanished(&self.root.path_of(&file.entry)))
+        };
         let mut files = self.directories.values().flat_map(|directory| &directory.files);
         pass >= passes
             && self
@@ -121,7 +125,7 @@ impl Walk<'_> {
                 .map(|(_, since)| since)
                 .chain(self.glimpsed.values())
                 .all(|since| since + passes <= pass)
-            && !files.any(|file| by_inode.insert(file.inode, file).is_some_and(|twin| is_gone(twin) || is_gone(file)))
+            && !files.any(|file| by_inode.insert(file.inode, file).is_some_and(|twin| was_renamed(twin, file)))
     }
 
     /// Reads the folders that are new or have changed, and returns whether there were any.
