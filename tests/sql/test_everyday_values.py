@@ -257,3 +257,11 @@ def test_a_series_takes_bare_text_as_its_stop(ask, kind):
 def test_a_nested_local_time_in_csv_is_not_called_utc(ask, value):
     (row,), _ = ask(f"SELECT {value} FROM t", column("2026-01-01 05:15:00"), **TOKYO)
     assert re.search("05:15:00[^Z]", row), row
+
+
+@pytest.mark.parametrize("zone", ["EDT", pytest.param("UTC", id="control")])
+@known_bug("tables-unknown-zone-makes-times-text", match=r"\['1'\] == \['2'\]")
+def test_a_date_format_names_a_zone_that_it_cannot_read(ask, zone):
+    scans = column(f"21/06/2026 09:00 {zone}", f"03/07/2026 10:00 {zone}")
+    answer = ask("SELECT arg_max(id, v) FROM t", scans, date_format="%d/%m/%Y %H:%M %Z")
+    check(answer, ["2"], or_says="EDT")

@@ -1,0 +1,13 @@
+# A zone that `%Z` cannot resolve makes a column of times text, with no warning
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** a tester of the fix
+- **Tests:** `tests/sql/test_everyday_values.py::test_a_date_format_names_a_zone_that_it_cannot_read`
+
+**How it showed.** With `--date-format '%d/%m/%Y %H:%M %Z'` and times in `EDT`, `max` was 21 June and not 3 July. `6bb287f8` dropped the zone, but kept the order.
+
+**Cause.** Since [`%Z` is resolved](sql-pattern-drops-part-of-a-time.md), such a value does not fit the pattern, and inference counts it as a word.
+
+**Tried.** Nothing yet. `observe_by_pattern` in `text/evidence.rs` should count a value of the pattern's shape as a time, so that reading it fails.
