@@ -31,6 +31,7 @@ BENCHMARKS = {
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
     "busy-day": Benchmark("busy_day", "80 or 800 analysts beside heavy jobs, with an exact lookup every second"),
     "saturation": Benchmark("saturation", "arrivals at one, two and four times what the cluster can finish"),
+    "everyday": Benchmark("everyday", "queries, saved tables, a program and ingest, on a small table and a large one"),
     "interfaces": Benchmark("interfaces", "a small result, an estimate and a million rows, through each interface"),
     "suites": Benchmark("suites", "TPC-H, TPC-DS and windows by shipment, beside DuckDB", ("install-tpcds",)),
     "tpch": Benchmark("tpch", "TPC-H at scale 10, and again with a node killed in each query"),
