@@ -14,7 +14,6 @@ import pytest
 
 from support.api import RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.files import SMALL
 from support.machines import flip_a_bit
