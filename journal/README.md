@@ -174,6 +174,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 550 [The soak alone, and a sample that keeps up](550-a-sample-that-keeps-up.md)
 - 551 [Halts, new partitions and restarts under faults](551-halts-growth-and-restarts-under-faults.md)
 - 552 [The drain again, and streams against their goals](552-streams-against-their-goals.md)
+- 655 [What a window may claim](655-what-a-window-may-claim.md)
 
 ## Stores and operations
 

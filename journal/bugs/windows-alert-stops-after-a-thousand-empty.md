@@ -1,6 +1,6 @@
 # An alert over a load stops after 1,000 empty windows
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of streams
@@ -8,6 +8,9 @@
 
 **How it showed.** Over a gap of 2,000 minutes, 1,060 of 2,119 windows were published, and the job was `running` and silent.
 
-**Cause.** A cut leaves further windows to the next, and a cut is made only for new chunks. (By reading.)
+**Cause.** A cut leaves further windows to the next, and a cut is made only for new chunks.
 
-**Tried.** Nothing yet.
+**Fix.** The coordinator keeps the cut's partial results, and emits the next thousand windows as soon as the last are published.
+A stream that halts meanwhile still ends the job, with its error.
+
+**Cost.** No new chunk is committed until the silence is worked off.

@@ -1,6 +1,6 @@
 # Some alerts that could never fire are accepted
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of streams
@@ -9,6 +9,9 @@
 **How it showed.** A `HAVING` that passes an empty window was accepted without `empty_windows` above an outer join, with `ROLLUP`, and with
 `NOT IN`.
 
-**Cause.** Only a filter directly above an aggregate of the whole window is probed. (By reading.)
+**Cause.** Only a filter directly above an aggregate of the whole window is probed.
 
-**Tried.** Nothing yet.
+**Fix.** Any filter, semi-join or anti-join above any aggregate is probed, except one that follows a window function over groups, as a
+top-k does. A `HAVING` that holds only at some minutes of the hour can still fall between the probes.
+
+**Cost.** More queries must say `empty_windows => true` or `false`.

@@ -1,6 +1,6 @@
 # An alert that is submitted again after an early halt publishes windows of the year -262143 for ever
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of streams
@@ -8,7 +8,9 @@
 
 **How it showed.** After a halt before its first window, the resumed query published about 1,000 false windows a second.
 
-**Cause.** It resumed at the end of the least possible window. That is not `MIN_TIME`, so it no longer counted as preceding its stream. (By
-reading.)
+**Cause.** It resumed at the end of the least possible window. That is not `MIN_TIME`, so it no longer counted as preceding its stream.
 
-**Tried.** Nothing yet.
+**Fix.** A job that resumes another inherits whether that was still waiting for its stream. The least window always precedes the
+stream, however a job came by it. Programs are planned by the same code.
+
+**Cost.** None.

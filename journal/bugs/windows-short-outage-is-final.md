@@ -1,6 +1,6 @@
 # A short outage of a service that a program calls for only some records gives a window a final error
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of streams
@@ -8,6 +8,10 @@
 
 **How it showed.** The service was down for 5 s, and the window failed after three tries with no pause.
 
-**Cause.** An outage was recognised only if the last input that had succeeded now failed too. (By reading.)
+**Cause.** An outage was recognised only if the last input that had succeeded now failed too.
 
-**Tried.** Nothing yet.
+**Fix.** An input that alone fails is tried again for up to 30 s. Waits that end in an error draw on a token bucket, so that many bad records
+cannot hold a job back for ever. A longer outage that the kept input does not meet still gives an error, and so can a short one amid many
+bad records. [The decision](../655-what-a-window-may-claim.md) says why.
+
+**Cost.** A bad record delays its window, and those after it, by up to 30 s.

@@ -51,6 +51,9 @@ class Query:
         self.as_of: dict[str, Json] = events.started.get("as_of", {})
         #: Whether the job reads a stream's windows, and so never ends by itself.
         self.is_continuous = "stream" in events.started
+        if self.is_continuous:
+            for warning in events.started.get("warnings", []):
+                warnings.warn(display.escaped(warning), stacklevel=2)
         #: The newest answer that has been read.
         self.latest: Answer | None = None
         self._events = events

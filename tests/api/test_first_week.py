@@ -109,7 +109,6 @@ TROUBLES = [("open", "b.csv"), ("text", "about 8")]
 
 
 @pytest.mark.parametrize(("trouble", "named"), TROUBLES)
-@known_bug("windows-drop-their-tables-warnings")
 def test_a_continuous_query_passes_on_its_tables_warnings(cluster, tmp_path, name, trouble, named):
     """A refusal that names the file or the value would do too."""
     assert named in said_of_a_join(cluster, tmp_path, name, True, trouble)

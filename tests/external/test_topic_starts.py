@@ -55,7 +55,6 @@ def test_from_a_time_skips_no_committed_message(tmp_path, kafka, case):
 
 
 @pytest.mark.parametrize("case", ["before_the_first_record", "control"])
-@known_bug("windows-resumed-alert-starts-at-the-least-time")
 def test_an_alert_that_is_submitted_again_after_a_halt_has_real_windows(tmp_path, kafka, case):
     topic, began, sql = new_topic(kafka), time.time(), ALERT.format("2 seconds")
     with stream(tmp_path, "1s", {"kafka": kafka.addresses}, topic=topic, idle="1s") as cluster:

@@ -32,7 +32,6 @@ def test_one_misdated_record_in_a_first_batch_does_not_hold_up_an_alert(tmp_path
 
 
 @pytest.mark.parametrize("partitions", [3, 1], ids=["three_partitions", "control"])
-@known_bug("windows-since-skips-first-empty-windows")
 def test_an_alert_from_the_middle_of_a_stream_has_its_empty_windows(tmp_path, partitions):
     """The feed is dead from the tenth minute to the twentieth, and the query starts at the twelfth."""
     began = int(time.time()) // 60 * 60 - 3600
@@ -47,7 +46,6 @@ def test_an_alert_from_the_middle_of_a_stream_has_its_empty_windows(tmp_path, pa
 
 
 @pytest.mark.parametrize("gap_minutes", [2000, 900], ids=["a_weekend", "control"])
-@known_bug("windows-alert-stops-after-a-thousand-empty", match="1060 == 2119")
 def test_an_alert_over_a_load_publishes_all_that_the_watermark_has_passed(tmp_path, gap_minutes):
     """Last week's records: an hour of them, a gap, and another hour."""
     began = int(time.time()) // 60 * 60 - 7 * 86400
@@ -79,7 +77,6 @@ RUNNING_TOTALS = {
 
 
 @pytest.mark.parametrize("case", RUNNING_TOTALS)
-@known_bug("windows-running-total-sees-one-window")
 def test_a_running_total_sees_earlier_windows_or_is_refused(tmp_path, case):
     with stream(tmp_path, "1s", idle="1s") as cluster:
         cluster.sql("CREATE TABLE depots AS SELECT 'a' AS code")
@@ -108,7 +105,6 @@ SILENCE_ALERTS = {
 
 
 @pytest.mark.parametrize("case", SILENCE_ALERTS)
-@known_bug("windows-alert-that-cannot-fire", raises=pytest.fail.Exception, match="DID NOT RAISE")
 def test_a_having_that_passes_an_empty_window_is_refused(tmp_path, case):
     with stream(tmp_path, "1s", idle="1s") as cluster:
         cluster.sql("CREATE TABLE depots AS SELECT 'a' AS code, 1 AS usual")

@@ -65,7 +65,6 @@ def test_a_python_mapper_of_batches_can_be_run_again(tmp_path, mapper):
 
 
 @pytest.mark.parametrize("earlier", ["local", "customs"], ids=["only_some_records_call_it", "control"])
-@known_bug("windows-short-outage-is-final")
 def test_a_short_outage_of_a_programs_service_only_delays_a_window(tmp_path, earlier):
     """The mapper needs a service, which a file stands for, only for records that go through customs."""
     service = tmp_path / "service"

@@ -108,6 +108,16 @@ pub struct Freshness {
     pub warnings: Vec<String>,
 }
 
+impl Freshness {
+    /// The reason that ends a warning of files whose rows the table lacks so far.
+    pub const UNFINISHED: &str = "still being written";
+
+    /// The warning that names such files, if there are any.
+    pub fn unfinished_files(&self) -> Option<&String> {
+        self.warnings.iter().find(|warning| warning.trim_end_matches('.').ends_with(Freshness::UNFINISHED))
+    }
+}
+
 /// How a job's version of a table was compared with its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceCheck {

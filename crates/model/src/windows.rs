@@ -156,13 +156,20 @@ pub struct Continuous {
     /// The numbers up to this one belong to a cluster from which the stream was recovered. Zero if there was none.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub recovered_at: u64,
-    /// Whether the job starts before the stream had a watermark. The windows before the stream began are not published
-    /// as empty ones.
+    /// Whether, at the submit, the stream was not known to have begun by the job's first window. The windows before
+    /// the stream began are not published as empty ones.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub precedes_stream: bool,
     /// The job that had this job's name before.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub previous: Option<JobId>,
+}
+
+impl Continuous {
+    /// Whether a job that has got as far as `first_unpublished` has yet to find where its stream begins.
+    pub fn awaits_stream_at(&self, first_unpublished: WindowId) -> bool {
+        self.precedes_stream && first_unpublished == self.start.first_open
+    }
 }
 
 /// How far a continuous job is to read, and what that will complete.

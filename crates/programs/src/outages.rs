@@ -2,7 +2,8 @@
 //! down. A window's error is final, and a continuous job cannot be run again as a batch job can.
 //!
 //! Invariant: once a command has succeeded on any node, on an input that could be kept, a failure counts against its
-//! records only if the command still succeeds on that input.
+//! records only if the command still succeeds on that input. That input may not need the service, so the failure must
+//! also outlast the command's [`Patience`].
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
@@ -28,6 +29,11 @@ const GRACE: Duration = Duration::from_secs(10);
 /// times in a row before a failure counts again.
 const SUCCESSES_AFTER_OUTAGE: u32 = 4;
 
+/// How much waiting in vain a command can save up. One input may use half of what is left.
+const PATIENCE_MAX: Duration = Duration::from_secs(60);
+/// In the long run, waiting in vain takes one part in this many of a command's time.
+const TIME_PER_PATIENCE: u32 = 4;
+
 const WAIT_MIN: Duration = Duration::from_millis(250);
 const WAIT_MAX: Duration = Duration::from_secs(4);
 
@@ -41,6 +47,31 @@ pub(super) struct Outages {
     /// By role, how many of [`SUCCESSES_AFTER_OUTAGE`] are still to come.
     successes_due: Mutex<HashMap<&'static str, u32>>,
     first_failure: OnceLock<Instant>,
+    /// By role, for the commands that are known to have succeeded.
+    patience: Mutex<HashMap<&'static str, Patience>>,
+}
+
+/// A token bucket of time for retrying inputs that alone fail. Only a wait that ends in an error draws on it, so every
+/// outage that passes gets a long wait, while a stream that is full of bad records does not fall ever further behind.
+struct Patience {
+    left: Duration,
+    as_of: Instant,
+}
+
+impl Patience {
+    fn full(now: Instant) -> Patience {
+        Patience { left: PATIENCE_MAX, as_of: now }
+    }
+
+    /// Whether to give up on an input that has failed `since` then. Time in which several inputs waited counts once.
+    fn runs_out(&mut self, since: Instant, now: Instant) -> bool {
+        let left = (self.left + (now - self.as_of) / TIME_PER_PATIENCE).min(PATIENCE_MAX);
+        let runs_out = now - since >= left / 2;
+        if runs_out {
+            *self = Patience { left: left.saturating_sub(now - since.max(self.as_of)), as_of: now };
+        }
+        runs_out
+    }
 }
 
 /// A copy of what an attempt has read, or of its start if that is too much.
@@ -65,8 +96,8 @@ impl KeptInput {
 
 impl Outages {
     pub(super) fn new(host: Arc<dyn Host>) -> Outages {
-        let (sound_inputs, shared_at, successes_due, first_failure) = Default::default();
-        Outages { host, sound_inputs, shared_at, successes_due, first_failure }
+        let (sound_inputs, shared_at, successes_due, first_failure, patience) = Default::default();
+        Outages { host, sound_inputs, shared_at, successes_due, first_failure, patience }
     }
 
     /// Keeps the input of an attempt that succeeded. `fails_on` runs the command on another input.
@@ -101,6 +132,7 @@ impl Outages {
         let own = self.sound_inputs.lock().get(role).cloned();
         match own.map_or_else(|| self.host.sound_input(role), |own| Ok(Some(own))) {
             Ok(Some(input)) => {
+                self.patience.lock().entry(role).or_insert_with(|| Patience::full(Instant::now()));
                 let has_failed = fails_on(input)?;
                 let mut successes_due = self.successes_due.lock();
                 let due = successes_due.entry(role).or_default();
@@ -112,12 +144,53 @@ impl Outages {
             Err(_store_is_away) => Ok(true),
         }
     }
+
+    /// Whether to try again an input that has failed `since` then, although its command is not [down](Self::is_down).
+    /// If so, this waits until it is time to.
+    pub(super) fn waits_to_retry(&self, role: &'static str, since: Instant) -> Result<bool> {
+        if self.patience.lock().get_mut(role).is_none_or(|patience| patience.runs_out(since, Instant::now())) {
+            return Ok(false);
+        }
+        sleep(pause_after(since.elapsed())).map(|()| true)
+    }
 }
 
-/// Waits before the next try in an outage that has lasted so long. Other work may have the thread's place meanwhile.
+/// Waits before the next try in an outage that has lasted so long.
 pub(super) fn wait(so_far: Duration) -> Result<()> {
+    sleep(pause_after(so_far).max(WAIT_MIN))
+}
+
+fn pause_after(so_far: Duration) -> Duration {
+    (so_far / 4).min(WAIT_MAX)
+}
+
+/// Other work may have the thread's place meanwhile.
+fn sleep(pause: Duration) -> Result<()> {
     budget::block_on(&Handle::current(), async {
-        tokio::time::sleep((so_far / 4).clamp(WAIT_MIN, WAIT_MAX)).await;
+        tokio::time::sleep(pause).await;
         Ok(())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_record_in_every_chunk_leaves_a_job_time_to_catch_up() {
+        let began = Instant::now();
+        let (mut patience, mut now, mut lags) = (Patience::full(began), began, Vec::new());
+        for chunk in 0..6000 {
+            let arrival = began + Duration::from_millis(100) * chunk;
+            now = now.max(arrival);
+            let since = now;
+            now += Duration::from_millis(10);
+            while !patience.runs_out(since, now) {
+                now += pause_after(now - since);
+            }
+            lags.push((now - arrival).as_secs());
+        }
+        assert!(lags[0] >= 30);
+        assert_eq!(lags.last(), Some(&0));
+    }
 }

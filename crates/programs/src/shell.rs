@@ -91,6 +91,7 @@ impl Shell {
         counters: &mut Counters,
         begin: impl Fn() -> Result<(Input, Output)>,
     ) -> Result<(Input, Output)> {
+        let mut failing_since = None;
         let CommandTask { role, command, subject, .. } = task;
         let (mut attempt, began) = (1, Instant::now());
         loop {
@@ -116,12 +117,14 @@ impl Shell {
                 Err(TaskError::Program(what)) => what,
             };
             self.host.log(format!("{role} on {subject}: attempt {attempt} {what}\n{}", stderr.last(usize::MAX)));
+            drop((input, output, kept));
             if task.is_needed && self.is_down(&task)? {
-                drop((input, output, kept));
                 outages::wait(began.elapsed())?;
                 continue;
             }
-            if attempt == ATTEMPTS || !task.is_needed {
+            let since = *failing_since.get_or_insert_with(Instant::now);
+            let waits_to_retry = || self.outages.as_ref().map_or(Ok(false), |it| it.waits_to_retry(role, since));
+            if !task.is_needed || (attempt >= ATTEMPTS && !waits_to_retry()?) {
                 let stderr_tail = match stderr.last(SHOWN_LINES).trim_end() {
                     "" => "It wrote nothing to standard error".to_owned(),
                     lines => format!("The end of its standard error:\n{lines}"),

@@ -82,7 +82,7 @@ pub struct EmittedWindows {
     /// How many windows were saved.
     pub saved: u64,
     /// The first window that is neither saved nor passed over. It falls short of those that the cut closed if too many
-    /// of them were empty, and the next cut then closes the rest again.
+    /// of them were empty, and the rest are then emitted in a further step.
     pub until: WindowId,
     /// The last window that any partition has state for.
     pub last_held: Option<WindowId>,

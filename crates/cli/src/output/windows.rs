@@ -6,7 +6,7 @@ use anyhow::Result;
 use chrono::{DateTime, SecondsFormat, Utc};
 use console::style;
 use firstlight_client::{Kind, Line};
-use firstlight_model::api::{Column, Event, Provisional, Window};
+use firstlight_model::api::{Column, Event, Provisional, Started, Window};
 use serde_json::value::RawValue;
 
 use super::answer::{self, JsonValue};
@@ -119,6 +119,8 @@ impl View for WindowsView {
         match line.kind() {
             Kind::Started => {
                 self.columns = answer::columns(line)?;
+                let Started { warnings, .. } = serde_json::from_str(line.json())?;
+                warnings.iter().for_each(|warning| note(super::escaped(format!("Warning: {warning}"))));
                 self.print_header()?;
             }
             Kind::Window => self.print_window(&serde_json::from_str(line.json())?)?,

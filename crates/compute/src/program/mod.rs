@@ -107,7 +107,14 @@ pub trait Program: Send + Sync {
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer>;
 
     /// What a continuous job does in place of `finish`, given what the windows before those of `coverage` left to them.
-    fn finish_windows(&self, _partitions: &[Bytes], _coverage: &Coverage, _carried: Carried) -> Result<WindowAnswers> {
+    /// Unless the stream `has_begun` by the first of those windows, the empty ones before its first record are left out.
+    fn finish_windows(
+        &self,
+        _partitions: &[Bytes],
+        _coverage: &Coverage,
+        _carried: Carried,
+        _has_begun: bool,
+    ) -> Result<WindowAnswers> {
         Err(Failure::Permanent("this job has no windows".to_owned()))
     }
 }

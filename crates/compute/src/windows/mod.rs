@@ -42,7 +42,7 @@ use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot, used_bytes};
 /// An estimate shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
 
-/// One cut publishes at most this many empty windows, so that a long silence is worked off in steps.
+/// One step publishes at most this many empty windows, so that a long silence takes bounded memory.
 const EMPTY_WINDOWS_AT_ONCE: usize = 1000;
 
 /// An error may quote a value of any length, and is kept with its window.
@@ -68,8 +68,6 @@ pub struct Windowed {
     inner: Arc<dyn PaneProgram>,
     records: OnTimeRecords,
     windowing: Windowing,
-    /// The job's first window, if the stream had not begun by then.
-    first_before_stream: Option<WindowId>,
     partitions: u32,
     run_store: RunStore,
 }
@@ -95,20 +93,24 @@ impl Windowed {
             inner,
             records: OnTimeRecords { stream, runtime },
             windowing: continuous.windowing,
-            first_before_stream: continuous.precedes_stream.then_some(continuous.start.first_open),
             partitions,
             run_store,
         }
     }
 
-    /// The windows to publish, of those that are `closed`, and the first that is left for a later cut.
-    fn to_publish(&self, held: &BTreeSet<WindowId>, closed: &Range<WindowId>) -> (Vec<WindowId>, WindowId) {
+    /// The windows to publish, of those that are `closed`, and the first that is left for a later step.
+    fn to_publish(
+        &self,
+        held: &BTreeSet<WindowId>,
+        closed: &Range<WindowId>,
+        has_begun: bool,
+    ) -> (Vec<WindowId>, WindowId) {
         if !self.windowing.keeps_empty {
             return (held.range(closed.clone()).copied().collect(), closed.end);
         }
         // A stream begins with its first record, and its watermark somewhat earlier.
         let first = match held.first() {
-            _ if self.first_before_stream != Some(closed.start) => closed.start,
+            _ if has_begun => closed.start,
             Some(&first) if first >= closed.end => return (Vec::new(), closed.start),
             first => first.map_or(closed.end, |&first| first.max(closed.start)),
         };
@@ -248,7 +250,13 @@ impl Program for Windowed {
         Err(Failure::Permanent("a continuous job has windows, and no one answer".to_owned()))
     }
 
-    fn finish_windows(&self, partitions: &[Bytes], coverage: &Coverage, mut carried: Carried) -> Result<WindowAnswers> {
+    fn finish_windows(
+        &self,
+        partitions: &[Bytes],
+        coverage: &Coverage,
+        mut carried: Carried,
+        has_begun: bool,
+    ) -> Result<WindowAnswers> {
         let partitions_partials =
             partitions.iter().map(|bytes| postcard::from_bytes(bytes).map_err(serialization_failure));
         let partitions_partials: Vec<WindowPartials> = partitions_partials.collect::<Result<_>>()?;
@@ -261,7 +269,7 @@ impl Program for Windowed {
             by_window
                 .map_or_else(|why| Ok(Err(why)), |it| attempt(|| self.inner.finish_window(&it, &coverage, carried)))
         };
-        let (to_publish, until) = self.to_publish(&held, &coverage.windows);
+        let (to_publish, until) = self.to_publish(&held, &coverage.windows, has_begun);
         let closed = to_publish.into_iter().map(|window| Ok((window, finish(window, &mut carried)?)));
         let mut answers = WindowAnswers {
             closed: closed.collect::<Result<_>>()?,

@@ -41,7 +41,7 @@ pub(crate) async fn started_event(
         stream,
         keys,
         plan: None,
-        warnings: Vec::new(),
+        warnings: warnings_of_joined_tables(&job.plan),
     };
     if !has_receipts(&job.plan) {
         return Ok(EncodedEvent::new(Event::Started(started)));
@@ -50,6 +50,11 @@ pub(crate) async fn started_event(
     started.warnings.extend(started.plan.is_none().then(|| PLAN_LOST.to_owned()));
     // The receipt's size grows with the table, so it is encoded on the compute pool.
     loader.pool.run(Priority::Quick, async move { Ok(EncodedEvent::new(Event::Started(started))) }).await
+}
+
+/// What holds for every window of a continuous query. A batch job has these warnings in its answers instead.
+fn warnings_of_joined_tables(plan: &Plan) -> Vec<String> {
+    plan.freshness.values().filter(|_| plan.continuous.is_some()).flat_map(|it| it.warnings.clone()).collect()
 }
 
 fn as_of(plan: &Plan) -> BTreeMap<String, AsOf> {

@@ -37,7 +37,7 @@ use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of};
 use crate::jobs::loader::ProgramLoader;
 use crate::scheduler::Priority;
-use crate::streams::continuous::{chunk_count, window_store};
+use crate::streams::continuous::{chunk_count, stream_has_begun, window_store};
 
 /// The most that one target frontier adds.
 const RECORDS_MAX: u64 = 4 << 20;
@@ -182,10 +182,11 @@ impl WindowDriver {
             let (program, partial_results, coverage) =
                 (loader.program(job).await?, partial_results.clone(), coverage_of(&commit));
             let carried = self.carried_state.after(first_seq - 1).await?;
+            let has_begun = stream_has_begun(&self.followed().await?.0, &self.continuous, &commit).await?;
             loader
                 .pool_for(job)
                 .run_task(Priority::QuickOf(job.id), loader.account(job), move || {
-                    program.finish_windows(&partial_results, &coverage, carried)
+                    program.finish_windows(&partial_results, &coverage, carried, has_begun)
                 })
                 .await
         };

@@ -28,6 +28,12 @@ impl AnswerState {
         AnswerState::Gathering { since: now, partial_results: BTreeMap::new() }
     }
 
+    /// A gathering that already has `all` the partial results, in partition order.
+    pub(super) fn complete(now: Time, all: Vec<Bytes>) -> AnswerState {
+        let partial_results = (0..).zip(all).map(|(partition, bytes)| (partition, (now, bytes))).collect();
+        AnswerState::Gathering { since: now, partial_results }
+    }
+
     /// While partial results are awaited: since when, and those that have come.
     pub(super) fn gathered(&self) -> Option<(Time, &PartialResults)> {
         let AnswerState::Gathering { since, partial_results } = self else { return None };

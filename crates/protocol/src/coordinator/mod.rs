@@ -366,7 +366,10 @@ impl Coordinator {
         {
             let state = self.writer.state();
             actions.push(match windows::unpublished(state) {
-                Some((commit, first_seq)) => CoordinatorAction::EmitWindows { commit, partial_results, first_seq },
+                Some((commit, first_seq)) => {
+                    self.windows.on_emitting(&commit, &partial_results);
+                    CoordinatorAction::EmitWindows { commit, partial_results, first_seq }
+                }
                 None => CoordinatorAction::Finish { commit: state.commit.clone(), partial_results },
             });
         }

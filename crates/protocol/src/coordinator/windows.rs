@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use firstlight_model::{Cut, TargetFrontier, WindowId};
 
 use super::action::CoordinatorAction;
@@ -23,6 +24,8 @@ const SPACING_MAX: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct WindowPublisher {
     search: FrontierSearch,
+    /// The first window that the cut being emitted leaves open, and its partial results, in case it takes several steps.
+    emitting: Option<(WindowId, Vec<Bytes>)>,
     /// Windows that are saved, and not yet published.
     emitted: Option<EmittedWindows>,
     /// How long the last cut's windows took to make.
@@ -42,11 +45,16 @@ impl WindowPublisher {
         self.search = FrontierSearch::Found(frontier);
     }
 
+    pub(super) fn on_emitting(&mut self, commit: &Commit, partial_results: &[Bytes]) {
+        self.emitting = commit.window_close.as_ref().map(|close| (close.closed.end, partial_results.to_vec()));
+    }
+
     pub(super) fn on_emitted(&mut self, emitted: EmittedWindows) {
         self.emitted = Some(emitted);
     }
 
-    /// Publishes the windows that were just saved, which completes the answer. Returns how long the answer took.
+    /// Publishes the windows that were just saved, and returns how long they took. If the cut has closed more, the answer
+    /// is made again for the rest, since there may never be another cut.
     pub(super) fn publish(
         &mut self,
         now: Time,
@@ -61,6 +69,11 @@ impl WindowPublisher {
         let progress = window_progress.as_mut()?;
         progress.published.add(saved, *epoch);
         progress.first_unpublished = until;
+        if let Some((_, partial_results)) =
+            self.emitting.take().filter(|&(first_open, _)| saved > 0 && until < first_open)
+        {
+            *answer = AnswerState::complete(now, partial_results);
+        }
 
         // This cut can become the base once every window that now has state is published. It replaces an earlier
         // candidate only if it will be ready no later, or else the base might be put off for ever.

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray, new_null_array};
+use datafusion::logical_expr::JoinType::{LeftAnti, LeftSemi, RightAnti, RightSemi};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 
 use crate::error::Result;
@@ -47,10 +48,22 @@ impl EmptyWindow {
         Ok(EmptyWindow { path: path.clone(), first_bound, steps })
     }
 
-    /// Whether the query has a condition, such as a `HAVING`, on an aggregate of the whole window.
-    pub(super) fn filters_a_total(path: &ScanPath, first_bound: usize) -> bool {
-        let above = path.operators.iter().zip(keys_of_totals(path, first_bound)).skip_while(|(_, keys)| keys.is_none());
-        above.into_iter().any(|(operator, _)| matches!(operator.plan, LogicalPlan::Filter(_)))
+    /// Whether the query has a condition, such as a `HAVING`, on an aggregate. One that follows a window function over
+    /// groups only picks the top ones, and does not count.
+    pub(super) fn filters_an_aggregate(path: &ScanPath, first_bound: usize) -> bool {
+        let (mut is_total, mut is_aggregate) = (false, false);
+        for (operator, keys) in path.operators.iter().zip(keys_of_totals(path, first_bound)) {
+            is_total |= keys.is_some();
+            match &operator.plan {
+                LogicalPlan::Aggregate(_) => is_aggregate = true,
+                LogicalPlan::Window(_) => is_aggregate = is_total,
+                LogicalPlan::Filter(_) if is_aggregate => return true,
+                // `IN` and `EXISTS` are planned as these.
+                LogicalPlan::Join(join) if is_aggregate && matches!(join.join_type, LeftSemi | RightSemi | LeftAnti | RightAnti) => return true,
+                _ => {}
+            }
+        }
+        false
     }
 
     /// The rows of the empty window that has these `bounds`.

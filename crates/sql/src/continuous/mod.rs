@@ -8,9 +8,11 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `reach`, `memory`, `across` | window functions that need earlier windows: which do, what they remember, and running them |
+//! | `doubtful_order` | refuses those of which that cannot be told |
 //! | `empty` | the rows of a window that has no records |
 
 mod across;
+mod doubtful_order;
 mod empty;
 mod memory;
 mod reach;
@@ -76,9 +78,10 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, call: &Win
     // Joined tables are read whole, so the job must not depend on their samples.
     plan.whole.iter_mut().for_each(|table| table.sample.clear());
     plan.planner.reaches_across_windows = !AcrossWindows::of(&split.on_coordinator)?.is_empty();
+    split.on_coordinator.iter().try_for_each(|operator| doubtful_order::refuse(&operator.plan, &call.time))?;
     // Compile the program once, so that a query that cannot run is refused now rather than at its first record.
     sample::within_work_limit(|| WindowProgram::new(query, &plan, call.windowing))?;
-    if !call.mentions_empty_windows && EmptyWindow::filters_a_total(&split.path, first_bound(&split)) {
+    if !call.mentions_empty_windows && EmptyWindow::filters_an_aggregate(&split.path, first_bound(&split)) {
         sample::within_work_limit(|| refuse_alert_on_silence(query, &plan, call.windowing))?;
     }
     Ok(plan)

@@ -13,7 +13,7 @@ use crate::language::{BOUNDS, WINDOWED, calls_of};
 use crate::semantics::CatalogTable;
 
 /// For these functions, a sort key after the first only breaks ties.
-const RANKINGS: [&str; 6] = ["row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile"];
+pub(super) const RANKINGS: [&str; 6] = ["row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile"];
 
 /// How a value varies among the rows of one window.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,6 +7,7 @@
 //! | `window_tables` | a job's published windows as a table that queries can read |
 //! | `planning` | gives a plan its stream and its first window |
 
+mod beginning;
 mod names;
 mod planning;
 pub(crate) mod window_store;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::streams::Streams;
 
+pub(crate) use self::beginning::stream_has_begun;
 pub(crate) use self::names::{find_job, refuse_name_in_use, skip_window_numbers};
 pub(crate) use self::planning::{WindowRequest, chunk_count};
 pub(crate) use self::window_store::windows_after;

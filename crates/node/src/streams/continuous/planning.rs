@@ -25,6 +25,15 @@ pub(crate) struct WindowRequest {
     windowing: Windowing,
 }
 
+/// Where a job takes over from a failed one of the same name.
+#[derive(Clone, Copy)]
+struct Resumption {
+    /// The time at which the failed job's first unpublished window is the first open one.
+    time: i64,
+    /// Whether that job was still waiting for its stream to begin.
+    precedes_stream: bool,
+}
+
 impl ContinuousPlanner {
     /// Resolves a query's TUMBLE or HOP call, which must be on the stream's event-time column.
     pub(crate) async fn windows_of_query(&self, call: WindowCall) -> Result<WindowRequest, Failure> {
@@ -68,11 +77,13 @@ impl ContinuousPlanner {
                 "a continuous job has no end and no estimates; leave out blocking, receipt, until_error and output";
             return Err(Failure::Permanent(why.to_owned()));
         }
+        self.refuse_unfinished_tables(&plan).await?;
+        let resumption = if options.since.is_none() { self.resumption(&plan, &stream, windowing).await? } else { None };
         let requested_start = match options.since {
             Some(Since::Time(time)) => Some(time.timestamp_micros()),
             Some(Since::Ago(span)) => Some(self.cluster_clock.now().await?.saturating_sub(micros(span))),
             Some(Since::Start) => None,
-            None => self.resumption(&plan, &stream, windowing).await?,
+            None => resumption.map(|resumption| resumption.time),
         };
         // By default, start at the stream's watermark: that is, with the windows that are still open.
         let time = match options.since {
@@ -97,9 +108,15 @@ impl ContinuousPlanner {
                 )));
             }
         }
-        let precedes_stream = match options.since {
-            None => time.is_none_or(|time| time == MIN_TIME),
-            Some(_) => start.positions.iter().any(|position| position.watermark == MIN_TIME),
+        let precedes_stream = match resumption {
+            // The least window stands for "from the start", and is no time at which anything can begin.
+            _ if DateTime::from_timestamp_micros(windowing.bounds(first_open).start).is_none() => true,
+            Some(resumption) => resumption.precedes_stream,
+            None if options.since.is_none() => false,
+            None => {
+                start.positions.iter().any(|position| position.watermark == MIN_TIME)
+                    && start.positions.iter().all(|position| position.greatest == MIN_TIME)
+            }
         };
         let end = start.positions.iter().map(|position| chunk_count(position.seq)).collect::<Result<Vec<_>, _>>()?;
         let start = TargetFrontier { end: end.into(), first_open, is_behind: true };
@@ -122,16 +139,24 @@ impl ContinuousPlanner {
         Ok(plan)
     }
 
-    /// If the last job of this name failed, over the same windows, the time at which its first unpublished window is the
-    /// first open one. The new job numbers its windows on from there, so it must not leave any out.
-    async fn resumption(&self, plan: &Plan, stream: &Stream, windowing: Windowing) -> Result<Option<i64>, Failure> {
+    /// If the last job of this name failed, over the same windows, where it stopped. The new job numbers its windows on
+    /// from there, so it must not leave any out.
+    async fn resumption(
+        &self,
+        plan: &Plan,
+        stream: &Stream,
+        windowing: Windowing,
+    ) -> Result<Option<Resumption>, Failure> {
         let Some(name) = &plan.options.name else { return Ok(None) };
         let Some(job) = job_named(&self.records, name).await? else { return Ok(None) };
         let (former, job_state) = tokio::try_join!(self.records.plan(job), self.records.job_state(job))?;
-        let is_same = |former: Continuous| (former.stream, former.windowing) == (stream.id(), windowing);
+        let is_same = |former: &Continuous| (former.stream, former.windowing) == (stream.id(), windowing);
         let failed = job_state.map(|stored| stored.value).filter(|it| matches!(it.ending, Some(Ending::Failed(_))));
-        let progress = failed.filter(|_| former.and_then(|plan| plan.continuous).is_some_and(is_same));
-        Ok(progress.and_then(|it| it.window_progress).map(|it| windowing.bounds(it.first_unpublished).end - 1))
+        let former = former.and_then(|plan| plan.continuous).filter(is_same);
+        Ok(failed.and_then(|it| it.window_progress).zip(former).map(|(progress, former)| Resumption {
+            time: windowing.bounds(progress.first_unpublished).end.saturating_sub(1),
+            precedes_stream: former.awaits_stream_at(progress.first_unpublished),
+        }))
     }
 
     /// Refuses a join to a table that is still growing. A continuous job sees its `tables` as they were at the submit,
@@ -153,6 +178,23 @@ impl ContinuousPlanner {
             )));
         }
         Ok(())
+    }
+
+    /// Refuses a join to a table that lacks a file for now, since the job's copy would lack it for good.
+    async fn refuse_unfinished_tables(&self, plan: &Plan) -> Result<(), Failure> {
+        let unfinished = plan.freshness.iter().find_map(|(table, it)| Some((table, it.unfinished_files()?)));
+        let Some((table, warning)) = unfinished else { return Ok(()) };
+        // A submit under the name of a running job starts nothing.
+        if let Some(name) = &plan.options.name
+            && let Some(job) = job_named(&self.records, name).await?
+            && self.records.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_none())
+        {
+            return Ok(());
+        }
+        Err(Failure::Permanent(format!(
+            "a continuous query keeps the table {table} as it is now, so every window would lack rows: {warning} \
+             Submit the query when the writing is done, or move what is unfinished out of the table's folder"
+        )))
     }
 
     async fn find_stream(&self, name: &str) -> Result<Arc<Stream>, Failure> {

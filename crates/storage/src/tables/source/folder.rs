@@ -272,7 +272,7 @@ impl Selection {
             |files: &[FileEntry], why| Some(format!("{} left out for now, as {why}.", subject(folder, files.iter())?));
         let duplicate = "one side of a compaction: the table has the same rows in other files. To count both, add the \
             table again with --reset";
-        [warning(&self.unfinished, "still being written"), warning(&self.duplicates, duplicate)]
+        [warning(&self.unfinished, firstlight_model::Freshness::UNFINISHED), warning(&self.duplicates, duplicate)]
             .into_iter()
             .flatten()
             .collect()
