@@ -226,7 +226,8 @@ impl Taints {
     }
 
     fn grouped(&self, aggregate: &Aggregate) -> Result<Taints> {
-        let of = |expr: &Expr| Taint { varies_in_group: false, packed_row: None, ..self.of(expr, aggregate.input.schema()) };
+        let of =
+            |expr: &Expr| Taint { varies_in_group: false, packed_row: None, ..self.of(expr, aggregate.input.schema()) };
         let mut columns = Vec::from_iter(grouping_set_to_exprlist(&aggregate.group_expr)?.into_iter().map(of));
         // Grouping sets have one more key, which says which set a row is of.
         columns.resize(aggregate.schema.fields().len() - aggregate.aggr_expr.len(), Taint::default());

@@ -59,7 +59,11 @@ impl EmptyWindow {
                 LogicalPlan::Window(_) => is_aggregate = is_total,
                 LogicalPlan::Filter(_) if is_aggregate => return true,
                 // `IN` and `EXISTS` are planned as these.
-                LogicalPlan::Join(join) if is_aggregate && matches!(join.join_type, LeftSemi | RightSemi | LeftAnti | RightAnti) => return true,
+                LogicalPlan::Join(join)
+                    if is_aggregate && matches!(join.join_type, LeftSemi | RightSemi | LeftAnti | RightAnti) =>
+                {
+                    return true;
+                }
                 _ => {}
             }
         }
