@@ -180,6 +180,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 610 [A log that goes back](610-a-log-that-goes-back.md)
 - 611 [Resends across new columns](611-resends-across-new-columns.md)
 - 612 [How far a pause takes a load's watermark](612-the-end-of-a-load.md)
+- 655 [What a window may claim](655-what-a-window-may-claim.md)
 
 ## Stores and operations
 
