@@ -1,6 +1,6 @@
 # A union's estimate counts a later branch's renamed files twice, and stops
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of folders and estimates
@@ -8,6 +8,8 @@
 
 **How it showed.** It stopped at 28.0 million for 24.
 
-**Cause.** Lost files were refused only in the first sampled table. (By reading.)
+**Cause.** Lost files were refused only in the first sampled table.
 
-**Tried.** Nothing yet.
+**Fix.** The planner refuses a scan whose further branches need a lost file, so no estimate is made.
+
+**Cost.** None: the exact answer failed already.

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug, repeated
+from support.bugs import repeated
 from support.cluster import running_cluster
 from support.landing import ending, exact, write
 
@@ -71,7 +71,6 @@ def parcels(tmp_path_factory) -> Path:
 @pytest.mark.parametrize(
     "loss", ["sum(value) FILTER (WHERE lost)", "sum(CASE WHEN lost THEN value ELSE 0 END)"], ids=["control", "zeros"]
 )
-@known_bug("estimates-having-on-zeros-hides-groups")
 def test_until_error_does_not_stop_while_having_may_hide_a_large_group(cluster, parcels, loss):
     sql = f"SELECT depot, {loss} AS loss FROM t GROUP BY depot HAVING {loss} > 10000 ORDER BY depot"
     depots = [[row["depot"] for row in it["rows"]] for it in endings_by_seed(cluster, parcels, sql, until_error="5%")]
@@ -79,14 +78,12 @@ def test_until_error_does_not_stop_while_having_may_hide_a_large_group(cluster, 
 
 
 @pytest.mark.parametrize("also", [", avg(claim) AS mean", ""], ids=["control", "key_not_selected"])
-@known_bug("estimates-hidden-ranking-stops-early")
 def test_until_error_does_not_stop_on_a_top_row_that_is_there_by_chance(cluster, parcels, also):
     sql = f"SELECT depot, count(*) AS n {also} FROM t GROUP BY depot ORDER BY avg(claim) DESC LIMIT 1"
     assert [it["rows"][0]["depot"] for it in endings_by_seed(cluster, parcels, sql, until_error="2%")] == [1] * 8
 
 
 @pytest.mark.parametrize("case", ["control", "second_branch"])
-@known_bug("estimates-union-counts-renamed-files")
 def test_a_union_does_not_stop_on_renamed_files_counted_twice(cluster, scans, tmp_path, case):
     for file in scans.iterdir():
         (tmp_path / file.name).write_bytes(file.read_bytes())
@@ -109,7 +106,6 @@ def test_a_union_does_not_stop_on_renamed_files_counted_twice(cluster, scans, tm
     ],
     ids=["control", "sum_of_sums", "window"],
 )
-@known_bug("estimates-weighted-groups-omit-the-unseen")
 def test_a_weighted_total_of_groups_leaves_room_for_a_group_that_was_not_sampled(cluster, scans, sql):
     truth, misses = float(exact(cluster, sql)[0]["total"]), []
     for seed in range(1, 7):
@@ -122,7 +118,6 @@ def test_a_weighted_total_of_groups_leaves_room_for_a_group_that_was_not_sampled
 
 
 @pytest.mark.parametrize("case", ["control", "not_yet_sampled"])
-@known_bug("estimates-large-id-in-a-new-file", match=r"'scans': [89]\d{6}")
 @repeated(3)
 def test_a_large_id_in_a_new_file_is_not_left_out_of_an_estimate_by_ids(cluster, tmp_path, case):
     """Shipments have five scans each. A new file has 900,000 scans whose shipment is 0, for unknown."""
@@ -141,7 +136,6 @@ def test_a_large_id_in_a_new_file_is_not_left_out_of_an_estimate_by_ids(cluster,
 
 
 @pytest.mark.parametrize("case", ["control", "null_dates"])
-@known_bug("estimates-strata-ignore-null-dates", match="380020")
 @repeated(4)
 def test_days_from_blocks_leave_room_for_rows_with_no_date(cluster, tmp_path, case):
     """A log of 30 days with no sample. In three short outages, 0.5% of all the rows got no date."""
@@ -160,7 +154,6 @@ def test_days_from_blocks_leave_room_for_rows_with_no_date(cluster, tmp_path, ca
 
 
 @pytest.mark.parametrize("case", ["control", "misdated", "backfill"])
-@known_bug("estimates-hour-is-exact-too-soon")
 def test_an_hour_is_not_called_exact_while_an_unread_block_may_hold_it(cluster, tmp_path, case):
     """A log of 30 days with no sample. It has 100 scans dated 1970, or 12 blocks of late scans of all earlier days."""
     rows, random = 6_000_000, np.random.default_rng(3)
@@ -193,7 +186,6 @@ def test_an_hour_is_not_called_exact_while_an_unread_block_may_hold_it(cluster, 
     ],
     ids=["control", "cube", "rollup", "join_that_repeats_groups"],
 )
-@known_bug("estimates-cube-does-not-wait", match="are too wide")
 def test_until_error_waits_for_every_group_with_a_thousandth_of_the_rows(cluster, scans, sql):
     last = ending(cluster, sql, until_error="3%")
     assert last["type"] in ("stopped", "final"), last

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, UInt32Array};
+use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{binary, cast, take};
+use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Int64Type};
 use firstlight_compute::Result;
 use firstlight_model::{BlockId, BlockSet, Zones};
@@ -124,6 +125,8 @@ pub struct ExpressionBounds {
     pub min: ArrayRef,
     /// The column's upper bound in each zone, or NULL.
     pub max: ArrayRef,
+    /// The share of each zone's rows in which the column is NULL, or NULL if that is unknown. Absent if it has no NULL.
+    pub null_shares: Option<Float64Array>,
     /// Which zone each block is in.
     pub zones: Zones,
     /// Evaluates the expression on values of the column.
@@ -179,10 +182,16 @@ impl ExpressionBounds {
         self.probe_between(&Vec::from_iter(earliest), &Vec::from_iter(latest), fractions)
     }
 
-    /// For a time column, a function that gives the span of time that a block covers.
-    pub(super) fn durations(&self) -> Result<impl Fn(BlockId) -> f64> {
+    /// For a time column, a function that gives the time that is probed at some fraction of the way through a block.
+    pub(super) fn times(&self) -> Result<impl Fn(BlockId, f64) -> i64> {
         let (min, max) = (integers(&self.min)?, integers(&self.max)?);
-        Ok(move |block| max.value(self.zones.of(block)).saturating_sub(min.value(self.zones.of(block))) as f64)
+        Ok(move |block, at| between(min.value(self.zones.of(block)), max.value(self.zones.of(block)), at))
+    }
+
+    /// Whether the two expressions' columns have the same statistics, as they do if they are one.
+    pub(super) fn has_column_of(&self, other: &ExpressionBounds) -> bool {
+        std::ptr::eq(self, other)
+            || (&self.min, &self.max, &self.null_shares) == (&other.min, &other.max, &other.null_shares)
     }
 
     fn probe_between(&self, from: &[BlockId], to: &[BlockId], fractions: &[f64]) -> Result<ArrayRef> {
@@ -200,10 +209,9 @@ impl ExpressionBounds {
             return (self.evaluate)(&zip(&is_nearer_max, &max, &min).map_err(failure)?);
         }
         let (min, max) = (integers(&min)?, integers(&max)?);
-        let spans: Int64Array = binary(&min, &max, |min, max| max.saturating_sub(min)).map_err(failure)?;
-        let offsets = spans.values().iter().zip(fractions).map(|(&span, at)| (span as f64 * at).round() as i64);
-        let values = min.values().iter().zip(offsets).map(|(min, offset)| min.saturating_add(offset));
-        let values: ArrayRef = Arc::new(Int64Array::new(values.collect(), spans.nulls().cloned()));
+        let values =
+            min.values().iter().zip(max.values()).zip(fractions).map(|((&min, &max), &at)| between(min, max, at));
+        let values: ArrayRef = Arc::new(Int64Array::new(values.collect(), NullBuffer::union(min.nulls(), max.nulls())));
         (self.evaluate)(&cast(&values, data_type).map_err(failure)?)
     }
 
@@ -211,6 +219,11 @@ impl ExpressionBounds {
     pub(super) fn is_time(&self) -> bool {
         matches!(self.min.data_type(), DataType::Timestamp(..) | DataType::Date32 | DataType::Date64)
     }
+}
+
+/// The value at this `fraction` of the way from `min` to `max`. A double cannot hold every span, so the end is kept apart.
+fn between(min: i64, max: i64, fraction: f64) -> i64 {
+    if fraction < 1.0 { min.saturating_add((max.saturating_sub(min) as f64 * fraction).round() as i64) } else { max }
 }
 
 fn integers(bounds: &ArrayRef) -> Result<Int64Array> {

@@ -11,6 +11,7 @@ use firstlight_compute::{Coverage, Page, Result};
 use firstlight_model::{BlockId, Chunk, Cut, Level};
 
 use super::block_statistics::{ArgumentRanges, RowBounds, ValueRange};
+use super::cell::MIN_GROUP_SHARE;
 use super::estimator::{Estimator, Population, RowDesign};
 use super::floats::{from_floats, round_to_bits, to_floats};
 use super::frame::SamplingFrame;
@@ -56,6 +57,8 @@ pub struct CutSample<'a> {
     pub(super) evenness: f64,
     /// The largest share of the weight that lies in one stratum of which nothing has been read.
     pub(super) largest_unread_stratum: f64,
+    /// The weight of all the [loose blocks](super::loose_blocks) that are not in the cut.
+    unread_loose_weight: u64,
     /// Whether the index shows a key that no block in the cut can hold.
     pub(super) lacks_outlying_key: bool,
     /// Whether the cut holds all of a [census](super::census).
@@ -142,7 +145,7 @@ impl<'a> CutSample<'a> {
         // Only strata need to know which blocks were read past the observed ones.
         let ranks = if strata.is_empty() { estimator.observed_ranks } else { u32::MAX };
         let in_cut = estimator.scan.in_order().take(ranks as usize).filter(|chunk| coverage.cut.contains(chunk.id));
-        let mut observed: Vec<BlockId> = Vec::new();
+        let (mut observed, mut read_loose) = (Vec::<BlockId>::new(), Vec::new());
         // `in_sequence` counts the chunks that directly follow another of the cut in the planned order.
         let mut walked = 0;
         let mut in_sequence = 0;
@@ -155,6 +158,7 @@ impl<'a> CutSample<'a> {
                 continue;
             }
             shares_of(chunk.block).for_each(|share| strata[share.stratum].read.add(&share));
+            read_loose.extend(population.loose_blocks.contains(chunk.block).then_some(chunk.block));
             observed.extend((chunk.rank < estimator.observed_ranks).then_some(chunk.block));
         }
         observed.sort_unstable();
@@ -165,8 +169,11 @@ impl<'a> CutSample<'a> {
             scan.observe(block, &StratumShare::whole((estimator.weight)(block)));
             shares_of(block).for_each(|share| strata[share.stratum].observe(block, &share));
         }
-        if known_strata.is_some_and(|strata| strata.is_by_time) {
-            strata.iter_mut().for_each(|frame| frame.is_complete = frame.read.blocks == frame.whole.blocks);
+        // Only strata of time have these weights, and only they can be complete.
+        let (unread_loose_weight, within_reach) = population.loose_blocks.unread_weights(read_loose);
+        for (frame, weight) in strata.iter_mut().zip(within_reach) {
+            frame.unread_loose_weight = weight;
+            frame.is_complete = frame.read.blocks == frame.whole.blocks && weight == 0;
         }
 
         let mut evenness = f64::from(in_sequence) / f64::from(walked.max(1));
@@ -193,6 +200,7 @@ impl<'a> CutSample<'a> {
             informative_blocks,
             evenness,
             largest_unread_stratum,
+            unread_loose_weight,
             lacks_outlying_key: population.outlying_keys.is_any_unread(&coverage.cut),
             has_census: estimator.census.as_ref().is_some_and(|it| it.is_complete(&estimator.scan, &coverage.cut)),
         }
@@ -339,7 +347,9 @@ impl<'a> CutSample<'a> {
 
     /// Whether the index shows which groups there are, for an aggregation with so many `keys`.
     pub(super) fn knows_groups(&self, keys: usize) -> bool {
-        keys == 0 || (!self.strata.is_empty() && self.stratification.is_some_and(|strata| strata.are_groups(keys)))
+        let is_placed =
+            !self.strata.is_empty() && (self.unread_loose_weight as f64) < MIN_GROUP_SHARE * self.scan.whole.weight;
+        keys == 0 || (is_placed && self.stratification.is_some_and(|strata| strata.are_groups(keys)))
     }
 }
 

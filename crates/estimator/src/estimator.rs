@@ -11,6 +11,7 @@ use super::block_statistics::{ArgumentRanges, BlockStatistics};
 use super::cell::MIN_BLOCKS_FOR_INTERVALS;
 use super::census::CensusDesign;
 use super::key_sample::KeyDesign;
+use super::loose_blocks::LooseBlocks;
 use super::outlying_keys::OutlyingKeys;
 use super::strata::{BlockTotals, Strata, StratumShare};
 
@@ -88,6 +89,7 @@ pub(super) struct Population {
     /// Totals over the blocks that are sampled: all that the query needs, less the take-all stratum.
     pub(super) whole: BlockTotals,
     pub(super) strata: Option<Strata>,
+    pub(super) loose_blocks: LooseBlocks,
     /// The range of each call's arguments in those blocks.
     pub(super) ranges: ArgumentRanges,
     pub(super) outlying_keys: OutlyingKeys,
@@ -219,7 +221,12 @@ impl Estimator {
         let mut whole = BlockTotals::default();
         pieces.sizes.iter().for_each(|&(blocks, weight)| whole.add_evenly(&StratumShare::whole(weight), blocks));
         let strata = Strata::new(&self.statistics.expressions, &pieces).ok().flatten();
+        let loose_blocks = match strata.as_ref().filter(|strata| strata.is_by_time) {
+            Some(strata) => LooseBlocks::new(strata, &self.statistics.expressions, &pieces).ok(),
+            None => Some(LooseBlocks::default()),
+        };
+        let (strata, loose_blocks) = (strata.filter(|_| loose_blocks.is_some()), loose_blocks.unwrap_or_default());
         let outlying_keys = OutlyingKeys::new(&self.statistics, &self.scan, &all_pieces);
-        Population { whole, strata, ranges: self.statistics.ranges_in(&needed), outlying_keys }
+        Population { whole, strata, loose_blocks, ranges: self.statistics.ranges_in(&needed), outlying_keys }
     }
 }

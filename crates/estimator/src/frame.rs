@@ -13,6 +13,8 @@ pub(super) struct SamplingFrame {
     pub(super) read: BlockTotals,
     /// Whether this is a time stratum whose blocks have all been read, so that its groups are exact.
     pub(super) is_complete: bool,
+    /// The weight of the unread [loose blocks](super::loose_blocks) that may hold rows of this stratum.
+    pub(super) unread_loose_weight: u64,
     /// The observed blocks in the cut, in the table's order.
     pub(super) blocks: Vec<BlockId>,
     /// For each of `blocks`, the part of its weight that lies in this frame.

@@ -25,8 +25,6 @@ pub struct Intervals {
     pub columns: Vec<ColumnIntervals>,
     /// A packed grade for each row. Pass those of the rows that are shown to [`precision`](super::precision()).
     pub grades: UInt64Array,
-    /// The sample's expansion factor: how many rows each of its own stands for.
-    pub(super) scale: f64,
 }
 
 /// The 95% intervals of one column.
@@ -38,8 +36,6 @@ pub struct ColumnIntervals {
     pub high: Float64Array,
     /// Why some or all of the cells have none.
     pub reason: Option<Reason>,
-    /// The same intervals with their estimates.
-    pub(super) cells: Vec<Option<CellEstimate>>,
 }
 
 /// The estimated result of an aggregation, for the rows that are shown.
@@ -52,9 +48,50 @@ struct ShownRows<'a> {
     rows: usize,
     groups: Result<Groups<'a>, Reason>,
     percentiles: Percentiles<'a>,
+    /// Whether a total that was seen too seldom for an interval gets wide [limits](super::limits) instead.
+    bounds_rare_totals: bool,
 }
 
 impl CutSample<'_> {
+    fn shown_rows<'a>(
+        &'a self,
+        aggregation: &'a Aggregation,
+        page: &'a Page,
+        sampled: &'a Page,
+    ) -> Result<ShownRows<'a>> {
+        let (keys, values) = self.evaluate(aggregation, page)?;
+        let mut groups = self.groups(aggregation, page, aggregation.observations(sampled), &keys)?;
+        if let (Ok(groups), Some(unread)) = (&mut groups, &self.unread_keys)
+            && groups.is_all_retired.contains(&true)
+        {
+            groups.is_ruled_out = unread.rules_out(&keys)?;
+        }
+        let (rows, percentiles) = (page.rows(), self.percentiles(aggregation, page)?);
+        let (keys, columns) = (keys.len(), [keys, values].concat());
+        Ok(ShownRows { aggregation, keys, columns, rows, groups, percentiles, bounds_rare_totals: false })
+    }
+
+    /// `page` with only the observations that a variance comes from.
+    fn sampled_part(&self, aggregation: &Aggregation, page: &Page) -> Result<Page> {
+        let is_sampled = |number| self.read_take_all.binary_search(&number).is_err() && !is_of_census(number);
+        match self.whole_levels {
+            Some(_) => Ok(page.clone()),
+            None => aggregation.retain_observations(page, is_sampled),
+        }
+    }
+
+    /// One column's intervals, with wide ones for the totals that were seen too seldom to be shown with any.
+    pub(super) fn cells_with_rare_totals(
+        &self,
+        aggregation: &Aggregation,
+        page: &Page,
+        output: &OutputColumn<'_>,
+    ) -> Result<Vec<Result<CellEstimate, Reason>>> {
+        let sampled = self.sampled_part(aggregation, page)?;
+        let shown = ShownRows { bounds_rare_totals: true, ..self.shown_rows(aggregation, page, &sampled)? };
+        shown.cells(output, SelectionBias::default())
+    }
+
     /// Intervals for every row of `page`, which should hold just the groups that will be shown.
     pub fn intervals(
         &self,
@@ -63,23 +100,14 @@ impl CutSample<'_> {
         outputs: &[OutputColumn<'_>],
         selection: &Selection,
     ) -> Result<Intervals> {
-        let (keys, values) = self.evaluate(aggregation, page)?;
-        let is_sampled = |number| self.read_take_all.binary_search(&number).is_err() && !is_of_census(number);
-        let sampled = match self.whole_levels {
-            Some(_) => page.clone(),
-            None => aggregation.retain_observations(page, is_sampled)?,
-        };
-        let mut groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
-        if let (Ok(groups), Some(unread)) = (&mut groups, &self.unread_keys)
-            && groups.is_all_retired.contains(&true)
-        {
-            groups.is_ruled_out = unread.rules_out(&keys)?;
-        }
-        let (rows, percentiles) = (page.rows(), self.percentiles(aggregation, page)?);
-        let shown =
-            ShownRows { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows, groups, percentiles };
+        let sampled = self.sampled_part(aggregation, page)?;
+        let shown = self.shown_rows(aggregation, page, &sampled)?;
         let bias = shown.bias(selection)?;
         let mut grades: Vec<Grade> = (0..shown.rows).map(|row| Grade::new(shown.groups.as_ref().ok(), row)).collect();
+        // A join after aggregating may repeat a group, and a page is sorted by hash.
+        for (grade, pair) in grades.iter_mut().skip(1).zip(page.hashes().windows(2)) {
+            grade.is_copy = pair[0] == pair[1];
+        }
 
         let mut columns = Vec::with_capacity(outputs.len());
         for output in outputs {
@@ -97,10 +125,9 @@ impl CutSample<'_> {
                 low: cells.iter().map(|cell| Some(cell.ok()?.low)).collect(),
                 high: cells.iter().map(|cell| Some(cell.ok()?.high)).collect(),
                 reason: cells.iter().filter_map(|cell| cell.err()).chain(is_so_far.then_some(Reason::Extreme)).min(),
-                cells: cells.into_iter().map(Result::ok).collect(),
             });
         }
-        Ok(Intervals { columns, grades: grades.into_iter().map(u64::from).collect(), scale: self.scan.scale() })
+        Ok(Intervals { columns, grades: grades.into_iter().map(u64::from).collect() })
     }
 
     /// What is needed to compute variances for the rows of `page`, or the reason why the sample is too small for that.
@@ -258,9 +285,15 @@ impl ShownRows<'_> {
             _ => return Ok(vec![Err(Reason::NotANumber); self.rows]),
         };
         // Rare events may come in bursts, so blocks give a lone total of them no interval.
-        let allow_rare = estimates.len() > 1 || !estimates[0].is_total();
-        let components = margin::components(groups, &estimates, allow_rare);
-        let margins = bias.margins(groups, &output.calls, &estimates, &components);
+        let is_lone_total = estimates.len() == 1 && estimates[0].is_total();
+        let components = margin::components(groups, &estimates, !is_lone_total);
+        let mut margins = bias.margins(groups, &output.calls, &estimates, &components);
+        if self.bounds_rare_totals && is_lone_total {
+            for (row, margins) in margins.iter_mut().enumerate().filter(|(_, it)| matches!(it, Err(Reason::RareGroup)))
+            {
+                *margins = Ok(vec![estimates[0].margin_of_rare_total(row)]);
+            }
+        }
         let values = floats(&column)?;
         let mut cells = self.propagate(output, &estimates, &margins, &values, 1.0);
 

@@ -27,7 +27,7 @@
 //! | Step | Technique | Modules |
 //! | --- | --- | --- |
 //! | What a job knows before reading | The design, and the index's bounds | `estimator`, `block_statistics` |
-//! | Design of a sample of blocks | Stratification, a take-all stratum | `strata`, `stratum_keys`, `take_all`, `scan_order` |
+//! | Design of a sample of blocks | Stratification, a take-all stratum | `strata`, `stratum_keys`, `null_times`, `take_all`, `scan_order` |
 //! | Small groups in a sample of blocks | Two-phase sampling | `census` |
 //! | Point estimates | Ratio estimation within a sampling frame | `frame`, `cut_sample` |
 //! | A call as a linear function of measures | Taylor linearisation | `linearisation`, `paired` |
@@ -36,7 +36,7 @@
 //! | Samples of keys | Allowances for heavy hitters | `key_sample`, `large_keys` |
 //! | Percentiles from rows | Woodruff's intervals | `percentiles` |
 //! | Minima and maxima | The index's bounds | `extremes` |
-//! | What the sample missed | The rule of three, at true bounds | `unseen`, `unread_keys`, `outlying_keys` |
+//! | What the sample missed | The rule of three, at true bounds | `unseen`, `unread_keys`, `outlying_keys`, `loose_blocks` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
 //! | Values of several groups | Balanced replication of the margins | `replicates` |
 //! | When to stop | A grade for each row, and limits for the hidden ones | `precision`, `limits` |
@@ -55,7 +55,9 @@ mod key_sample;
 mod large_keys;
 mod limits;
 mod linearisation;
+mod loose_blocks;
 mod margin;
+mod null_times;
 mod outlying_keys;
 mod paired;
 mod percentiles;
@@ -84,7 +86,7 @@ pub use self::estimator::{Estimator, observed_ranks, ranks_to_observe};
 pub use self::intervals::{ColumnIntervals, Intervals};
 pub use self::key_sample::{InnerGroups, KeyDesign};
 pub use self::limits::Limits;
-pub use self::precision::{has_few_loose_rows, precision, shortfall, with_column};
+pub use self::precision::{has_few_loose_rows, in_branches, precision, shortfall, with_column};
 pub use self::reason::{Reason, is_estimable_from_rows};
 pub use self::replicates::{REPLICATES, Replicates, half_width};
 pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, unseen_share};

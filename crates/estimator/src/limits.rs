@@ -2,17 +2,17 @@
 //!
 //! Invariant: unlike intervals, limits always exist. Where nothing is known, they are infinite.
 
-use firstlight_compute::aggregate::{Aggregation, Formula};
+use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Result};
 
 use super::cell::OutputColumn;
 use super::cut_sample::CutSample;
 use super::floats::floats;
-use super::reason::Reason;
-use super::selection_bias::Selection;
+use super::linearisation::CallEstimate;
+use super::margin::Margin;
 
-/// A total that was seen too seldom for an interval may be off by this many times its estimate. Ten expected rows give
-/// one or none once in 2,000 samples.
+/// A total that was seen too seldom for an interval may be off by this many times its estimate, or times the most that
+/// one sampled unit could add. Ten expected rows give one or none once in 2,000 samples.
 const RARE_TOTAL_FACTOR: f64 = 10.0;
 
 /// What is known of an expression's exact value in one group.
@@ -46,24 +46,27 @@ impl CutSample<'_> {
     /// The limits of `output` in each row of `page`.
     pub fn limits(&self, aggregation: &Aggregation, page: &Page, output: OutputColumn<'_>) -> Result<Vec<Limits>> {
         let (keys, calls) = self.evaluate(aggregation, page)?;
-        let total = match output.calls[..] {
-            [call] if aggregation.formulas()[call].is_some_and(Formula::is_total) => floats(&calls[call])?,
-            _ => Vec::new(),
-        };
         let values = floats(&(output.evaluate)(&[keys, calls].concat())?)?;
-        let intervals = self.intervals(aggregation, page, &[output], &Selection::default())?;
-        let column = &intervals.columns[0];
+        let cells = self.cells_with_rare_totals(aggregation, page, &output)?;
         let of_row = |(row, &value): (usize, &f64)| {
-            let is_rare_total = column.reason == Some(Reason::RareGroup) && total.get(row) == Some(&value);
-            let margin = RARE_TOTAL_FACTOR * value.abs().max(intervals.scale);
-            let (low, high, error_scale) = match column.cells[row] {
-                Some(cell) => (cell.low, cell.high, cell.error_scale),
-                None if is_rare_total => (value - margin, value + margin, 0.0),
-                None => (f64::NEG_INFINITY, f64::INFINITY, 0.0),
+            let (low, high, error_scale) = match cells[row] {
+                Ok(cell) => (cell.low, cell.high, cell.error_scale),
+                Err(_) => (f64::NEG_INFINITY, f64::INFINITY, 0.0),
             };
             let tolerance = self.until_error.unwrap_or(0.0) * error_scale;
             Limits { value, low, high, tolerance }
         };
         Ok(values.iter().enumerate().map(of_row).collect())
+    }
+}
+
+impl CallEstimate<'_> {
+    /// The margin of a total that has no usable variance. It rests on the argument's bounds, as the values that were
+    /// read may all be zero.
+    pub(super) fn margin_of_rare_total(&self, row: usize) -> Margin {
+        let rows_behind_a_unit = self.groups.scale(row) * self.rows_in_a_unit(row);
+        let reach = |bound: f64| RARE_TOTAL_FACTOR * self.value(row).abs().max(rows_behind_a_unit * bound);
+        let (down, up) = self.room_for_unseen(row);
+        Margin { down: vec![-reach(-self.range.low).max(down)], up: vec![reach(self.range.high).max(up)] }
     }
 }

@@ -73,7 +73,8 @@ impl Groups<'_> {
     pub(super) fn has_every_row(&self, row: usize) -> bool {
         let RowBounds { keeps_every_row, rows_per_weight, .. } = self.sample.row_bounds;
         let is_whole_frame = (self.sampled_totals[0][row] / self.frames[row].read.weight - 1.0).abs() < EVERY_ROW_ERROR;
-        self.are_known && keeps_every_row && rows_per_weight == 1.0 && is_whole_frame
+        let is_placed = self.frames[row].unread_loose_weight == 0;
+        self.are_known && is_placed && keeps_every_row && rows_per_weight == 1.0 && is_whole_frame
     }
 
     /// Whether a group's keys are not among those of a sample of keys, so that its totals are not scaled up.

@@ -29,10 +29,12 @@ const UNSURE_RISK: f64 = 0.15;
 const MIN_BLOCKS_FOR_USABLE: u32 = 32;
 /// A cell's shortfall is recorded in steps, of which this many make a doubling.
 const STEPS_PER_DOUBLING: f64 = 8.0;
+/// A grade has room to tell so many branches of a union apart. In any later one, every group counts.
+const BRANCHES_MAX: u8 = 7;
 
-/// The precision of an answer whose rows have these grades. In a `top_k` answer every row counts, however small its
-/// group.
-pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
+/// The precision of an answer whose rows have these grades. A group counts if it has `min_share` of the rows of all
+/// the groups of its branch.
+pub fn precision(grades: &UInt64Array, min_share: f64) -> Precision {
     let mut grades: Vec<Grade> = grades.values().iter().map(|&bits| Grade::from(bits)).collect();
     if grades.is_empty() {
         return Precision::Imprecise;
@@ -41,7 +43,7 @@ pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
     if grades.iter().all(|grade| !grade.can_have_intervals) {
         return Precision::Usable;
     }
-    retain_scored(&mut grades, top_k);
+    retain_scored(&mut grades, min_share);
     if grades.iter().any(|grade| !grade.is_group_set_stable) || grades.iter().all(|grade| grade.cells == 0) {
         return Precision::Imprecise;
     }
@@ -64,18 +66,18 @@ pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
 
 /// Whether all but [`BAD_SHARE`] of the rows are free of *loose* cells, which [`precision`] does not wait for: those that can
 /// have no interval, such as a maximum, and wide ones outside the ranking of a top-k answer.
-pub fn has_few_loose_rows(grades: &UInt64Array, top_k: bool) -> bool {
+pub fn has_few_loose_rows(grades: &UInt64Array, min_share: f64) -> bool {
     let mut grades: Vec<Grade> = grades.values().iter().map(|&bits| Grade::from(bits)).collect();
-    retain_scored(&mut grades, top_k);
+    retain_scored(&mut grades, min_share);
     grades.iter().filter(|grade| grade.has_loose_cell).count() as f64 <= BAD_SHARE * grades.len() as f64
 }
 
 /// About how many times as many rows would bring all but [`BAD_SHARE`] of the cells within [`USABLE_ERROR`], if intervals
 /// narrow with the square root of the rows. It has no margin: a forecast that falls short costs one more estimate, and
 /// one that overshoots costs as many rows again.
-pub fn shortfall(grades: &UInt64Array, top_k: bool) -> f64 {
+pub fn shortfall(grades: &UInt64Array, min_share: f64) -> f64 {
     let mut grades: Vec<Grade> = grades.values().iter().map(|&bits| Grade::from(bits)).collect();
-    retain_scored(&mut grades, top_k);
+    retain_scored(&mut grades, min_share);
     if grades.iter().all(|grade| grade.cells == 0) {
         return ProgramAnswer::UNKNOWN_SHORTFALL;
     }
@@ -120,11 +122,22 @@ pub fn with_column(
     grades.iter().zip(cells).map(with_cell).collect()
 }
 
+/// The `grades` of the rows of a union of aggregates, given the number of each one's branch.
+pub fn in_branches(grades: &UInt64Array, numbers: &[i32]) -> UInt64Array {
+    let in_branch = |(&bits, &number): (&u64, &i32)| {
+        u64::from(Grade { branch: number.clamp(0, BRANCHES_MAX.into()) as u8, ..Grade::from(bits) })
+    };
+    grades.values().iter().zip(numbers).map(in_branch).collect()
+}
+
 /// Leaves out the groups that are too small to count.
-fn retain_scored(grades: &mut Vec<Grade>, top_k: bool) {
-    let min_rows = MIN_GROUP_SHARE * grades.iter().map(|grade| f64::from(grade.rows)).sum::<f64>();
-    if !top_k && grades.iter().any(|grade| f64::from(grade.rows) >= min_rows) {
-        grades.retain(|grade| f64::from(grade.rows) >= min_rows);
+fn retain_scored(grades: &mut Vec<Grade>, min_share: f64) {
+    for branch in 0..BRANCHES_MAX {
+        let sizes = || grades.iter().filter(|it| it.branch == branch && !it.is_copy).map(|it| f64::from(it.rows));
+        let min_rows = min_share * sizes().sum::<f64>();
+        if sizes().any(|rows| rows >= min_rows) {
+            grades.retain(|grade| grade.branch != branch || f64::from(grade.rows) >= min_rows);
+        }
     }
 }
 
@@ -148,6 +161,10 @@ pub(super) struct Grade {
     has_loose_cell: bool,
     /// Whether enough has been read that no group of this size is likely to be missing.
     is_group_set_stable: bool,
+    /// Whether another row shows the same group.
+    pub(super) is_copy: bool,
+    /// Its branch in a union of aggregates, up to [`BRANCHES_MAX`].
+    branch: u8,
 }
 
 impl Grade {
@@ -179,6 +196,8 @@ impl Grade {
             can_have_intervals: false,
             has_loose_cell: false,
             is_group_set_stable,
+            is_copy: false,
+            branch: 0,
         }
     }
 
@@ -227,7 +246,9 @@ impl From<Grade> for u64 {
         let flags = u8::from(grade.is_sufficient)
             | u8::from(grade.can_have_intervals) << 1
             | u8::from(grade.is_group_set_stable) << 2
-            | u8::from(grade.has_loose_cell) << 3;
+            | u8::from(grade.has_loose_cell) << 3
+            | u8::from(grade.is_copy) << 4
+            | grade.branch << 5;
         u64::from_le_bytes([a, b, c, d, grade.cells, grade.narrow_cells, grade.sure_cells, flags])
     }
 }
@@ -245,6 +266,8 @@ impl From<u64> for Grade {
             can_have_intervals: flags & 2 != 0,
             is_group_set_stable: flags & 4 != 0,
             has_loose_cell: flags & 8 != 0,
+            is_copy: flags & 16 != 0,
+            branch: flags >> 5,
         }
     }
 }

@@ -14,6 +14,7 @@ use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
 use super::block_statistics::{ExpressionBounds, ZonePieces};
+use super::null_times::NullTimes;
 use super::stratum_keys::{StratumKeys, escapes_its_bounds, is_clustered_by};
 
 /// The most blocks that are probed one by one. A larger scan has strata only if most of it can be placed a range at a
@@ -78,8 +79,14 @@ pub(super) struct Strata {
     stretches: Vec<(BlockId, Placement)>,
     /// The shares of the blocks that straddle strata, for one unit of weight.
     shares: Vec<StratumShare>,
+    /// For each of `shares`, how far through its block the first and the last probe that found it lie.
+    probed: Vec<[f64; 2]>,
+    null_times: NullTimes,
     block_totals: Vec<BlockTotals>,
-    /// Whether all the stratifying expressions are of time. A group is then sure to have no rows outside its stratum.
+    /// The places of the stratifying expressions among all the query's.
+    pub(super) expressions: Vec<usize>,
+    /// Whether those are all of time. A group then has no rows outside its stratum's blocks and the
+    /// [loose](super::loose_blocks) ones.
     pub(super) is_by_time: bool,
 }
 
@@ -104,8 +111,9 @@ impl Strata {
         let escapes = |expression: &ExpressionBounds, length| {
             expression.is_time() && escapes_its_bounds(expression, needed, length).unwrap_or(true)
         };
-        let stratifies = |it: &&ExpressionBounds| is_clustered_by(it, needed).unwrap_or(false) && !escapes(it, 1);
-        let expressions: Vec<&ExpressionBounds> = expressions.iter().filter(stratifies).collect();
+        let stratifies = |it: &ExpressionBounds| is_clustered_by(it, needed).unwrap_or(false) && !escapes(it, 1);
+        let places = Vec::from_iter((0..expressions.len()).filter(|&place| stratifies(&expressions[place])));
+        let expressions = Vec::from_iter(places.iter().map(|&place| &expressions[place]));
         let is_by_time = expressions.iter().all(|expression| expression.is_time());
         if expressions.is_empty() || (!is_by_time && needed.len() > MAX_PROBED_BLOCKS) {
             return Ok(None);
@@ -124,20 +132,22 @@ impl Strata {
         let split = place_whole(&mut stratum_keys, &expressions, &unplaced, 1, &mut stretches)?;
 
         let fractions: Vec<f64> = (0..PROBES).map(|probe| probe as f64 / (PROBES - 1) as f64).collect();
-        let mut probes = stratum_keys.probe(&expressions, &split, 1, &fractions)?;
+        let probes = stratum_keys.probe(&expressions, &split, 1, &fractions)?;
         if stratum_keys.has_null_time {
             return Ok(None);
         }
-        let mut shares = Vec::new();
-        let durations = is_by_time.then(|| expressions[0].durations()).transpose()?;
-        for (&block, probes) in split.iter().zip(probes.chunks_mut(PROBES)) {
+        let null_times = NullTimes::new(&expressions, needed, &mut stratum_keys)?;
+        let (mut shares, mut probed) = (Vec::new(), Vec::new());
+        let times = is_by_time.then(|| expressions[0].times()).transpose()?;
+        let durations = times.map(|time| move |block| time(block, 1.0).saturating_sub(time(block, 0.0)) as f64);
+        for (&block, probes) in split.iter().zip(probes.chunks(PROBES)) {
             let is_one_block = pieces.size_of(block).0 == 1;
             let variance_factor =
                 durations.as_ref().filter(|_| is_one_block).map_or(SPLIT_VARIANCE_FACTOR.end, |duration| {
                     split_variance_factor(block, needed, |block| duration(block) / weight(block) as f64)
                 });
             let first = shares.len();
-            apportion(probes, variance_factor, &mut shares);
+            apportion(probes, variance_factor, &mut shares, &mut probed);
             stretches.push((block, Placement::Split(first..shares.len())));
         }
         stretches.sort_by_key(|(first, _)| *first);
@@ -145,11 +155,22 @@ impl Strata {
 
         // Total each stratum in one pass. Blocks and stretches are both sorted, so no search is needed.
         let mut block_totals = vec![BlockTotals::default(); stratum_keys.count()];
-        let mut strata = Strata { stratum_keys, stretches, shares, block_totals: Vec::new(), is_by_time };
+        let mut strata = Strata {
+            stratum_keys,
+            stretches,
+            shares,
+            probed,
+            null_times,
+            block_totals: Vec::new(),
+            expressions: places,
+            is_by_time,
+        };
         let mut stretch = 0;
         for (&block, &(blocks, weight)) in needed.iter().zip(&pieces.sizes) {
             stretch += usize::from(strata.stretches.get(stretch + 1).is_some_and(|(first, _)| *first == block));
-            strata.shares_in(stretch, weight).for_each(|share| block_totals[share.stratum].add_evenly(&share, blocks));
+            strata
+                .shares_in(stretch, block, weight)
+                .for_each(|share| block_totals[share.stratum].add_evenly(&share, blocks));
         }
         strata.block_totals = block_totals;
         Ok(Some(strata))
@@ -157,7 +178,7 @@ impl Strata {
 
     /// Whether each stratum is a span of time that holds just one group, given how many `keys` the aggregation has.
     pub(super) fn are_groups(&self, keys: usize) -> bool {
-        self.is_by_time && self.stratum_keys.key_count() == keys
+        self.is_by_time && self.stratum_keys.key_count() == keys && !matches!(self.null_times, NullTimes::Uncounted)
     }
 
     /// Each stratum's totals over the whole scan.
@@ -167,23 +188,39 @@ impl Strata {
 
     /// The shares of a needed block that has this `weight`.
     pub(super) fn shares_of(&self, block: BlockId, weight: u64) -> impl Iterator<Item = StratumShare> + '_ {
-        self.shares_in(self.stretches.partition_point(|(first, _)| *first <= block) - 1, weight)
+        self.shares_in(self.stretch_of(block), block, weight)
     }
 
-    fn shares_in(&self, stretch: usize, weight: u64) -> impl Iterator<Item = StratumShare> + '_ {
-        let (whole, split) = match &self.stretches[stretch].1 {
-            Placement::Whole(stratum) => {
-                (stratum.map(|stratum| StratumShare { stratum, ..StratumShare::whole(weight) }), &[][..])
-            }
-            Placement::Split(range) => (None, &self.shares[range.clone()]),
-        };
-        let scale = weight as f64;
+    /// The strata that probes found in a needed block, in order, each with how far through it the first and last lie.
+    pub(super) fn probed_in(&self, block: BlockId) -> impl Iterator<Item = (usize, [f64; 2])> + '_ {
+        let (whole, split) = self.placement(self.stretch_of(block));
+        let of_split = split.map(|share| (self.shares[share].stratum, self.probed[share]));
+        whole.map(|stratum| (stratum, [0.0, 1.0])).into_iter().chain(of_split)
+    }
+
+    fn stretch_of(&self, block: BlockId) -> usize {
+        self.stretches.partition_point(|(first, _)| *first <= block) - 1
+    }
+
+    fn placement(&self, stretch: usize) -> (Option<usize>, Range<usize>) {
+        match &self.stretches[stretch].1 {
+            Placement::Whole(stratum) => (*stratum, 0..0),
+            Placement::Split(range) => (None, range.clone()),
+        }
+    }
+
+    fn shares_in(&self, stretch: usize, block: BlockId, weight: u64) -> impl Iterator<Item = StratumShare> + '_ {
+        let ((whole, split), (null_share, null_stratum)) = (self.placement(stretch), self.null_times.of(block));
+        let scale = weight as f64 * (1.0 - null_share);
         let scaled = move |it: &StratumShare| StratumShare {
             weight: it.weight * scale,
             weight_variance: it.weight_variance * scale * scale,
             ..*it
         };
-        whole.into_iter().chain(split.iter().map(scaled))
+        let known = [(whole, scale), (null_stratum, weight as f64 * null_share)].into_iter();
+        let known = known
+            .filter_map(|(stratum, weight)| Some(StratumShare { stratum: stratum?, weight, weight_variance: 0.0 }));
+        known.chain(self.shares[split].iter().map(scaled))
     }
 
     /// The stratum of each of `rows` groups, given all their keys.
@@ -224,15 +261,24 @@ fn split_variance_factor(block: BlockId, needed: &[BlockId], time_per_row: impl 
 }
 
 /// Apportions a block that straddles strata, in proportion to its probes in each.
-fn apportion(probes: &mut [Option<usize>], variance_factor: f64, shares: &mut Vec<StratumShare>) {
+fn apportion(
+    probes: &[Option<usize>],
+    variance_factor: f64,
+    shares: &mut Vec<StratumShare>,
+    probed: &mut Vec<[f64; 2]>,
+) {
+    let mut probes: [_; PROBES] = std::array::from_fn(|place| (probes[place], place));
     probes.sort_unstable();
-    let parts = || probes.chunk_by(|a, b| a == b);
+    let parts = || probes.chunk_by(|a, b| a.0 == b.0);
     // A block that crosses several boundaries is long enough for the arrival rate to change within it.
     let variance_factor = if parts().count() > 2 { SPLIT_VARIANCE_FACTOR.end } else { variance_factor };
     for part in parts() {
         let fraction = part.len() as f64 / PROBES as f64;
         // The second term is the rounding error of a finite number of probes.
         let weight_variance = variance_factor * fraction * (1.0 - fraction) + (0.5 / PROBES as f64).powi(2);
-        shares.extend(part[0].map(|stratum| StratumShare { stratum, weight: fraction, weight_variance }));
+        if let (Some(stratum), first) = part[0] {
+            shares.push(StratumShare { stratum, weight: fraction, weight_variance });
+            probed.push([first, part[part.len() - 1].1].map(|place| place as f64 / (PROBES - 1) as f64));
+        }
     }
 }

@@ -59,6 +59,13 @@ impl StratumKeys {
         self.numbers.len().max(1)
     }
 
+    /// Numbers the stratum of the rows whose keys are all NULL.
+    pub(super) fn add_null_stratum(&mut self) -> Result<usize> {
+        let keys = Vec::from_iter(self.keys.iter().map(|(_, data_type)| new_null_array(data_type, 1)));
+        let (rows, next) = (self.converter.convert_columns(&keys).map_err(failure)?, self.numbers.len());
+        Ok(*self.numbers.entry(rows.row(0).as_ref().into()).or_insert(next))
+    }
+
     /// The stratum of each of `rows` groups, given all their keys. A group whose keys no probe found has none.
     pub(super) fn of_groups(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<Option<usize>>> {
         let StratumKeys { keys: stratifying, converter, numbers, .. } = self;

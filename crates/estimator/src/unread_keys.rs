@@ -86,6 +86,7 @@ mod tests {
             is_column: true,
             min: column(&[Some(8), Some(1), Some(2), None]),
             max: column(&[Some(8), Some(6), Some(3), None]),
+            null_shares: None,
             zones: Default::default(),
             evaluate: Box::new(|values| Ok(values.clone())),
         };

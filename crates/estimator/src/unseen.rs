@@ -10,6 +10,7 @@
 
 use firstlight_compute::aggregate::Formula;
 
+use super::cut_sample::CutSample;
 use super::frame::SamplingFrame;
 use super::key_sample::KeyDesign;
 use super::linearisation::{CallEstimate, UNSEEN_ROWS};
@@ -28,6 +29,13 @@ pub(super) fn unseen_blocks(frame: &SamplingFrame) -> f64 {
 fn unseen_weight(frame: &SamplingFrame) -> f64 {
     let block_weight = frame.whole.squares / frame.whole.weight;
     (unseen_blocks(frame) * block_weight).min(frame.whole.weight - frame.read.weight).max(0.0)
+}
+
+impl CutSample<'_> {
+    /// How many of the table's rows of one kind a sample of rows could all have missed.
+    pub fn unseen_rows(&self) -> f64 {
+        UNSEEN_ROWS * (self.scan.scale() - 1.0)
+    }
 }
 
 impl CallEstimate<'_> {
@@ -62,7 +70,7 @@ impl CallEstimate<'_> {
     fn unseen_and_expected_rows(&self, row: usize) -> (f64, f64) {
         let (sample, frame) = (self.groups.sample, self.groups.frames[row]);
         if self.groups.moments.is_some() {
-            return (UNSEEN_ROWS * (frame.scale() - 1.0) * self.rows_in_a_unit(row), 0.0);
+            return (sample.unseen_rows() * self.rows_in_a_unit(row), 0.0);
         }
         // Only a stratum of time is sure to hold all the rows of its groups.
         let population = if sample.is_stratified_by_time() { frame } else { &sample.scan };
@@ -73,11 +81,13 @@ impl CallEstimate<'_> {
         }
         let weight = unseen_weight(population);
         let expected = weight * self.groups.sampled_totals[self.count][row] * frame.scale() / population.whole.weight;
+        // Loose blocks are not read with their strata, so only the whole scan says how many could have been missed.
+        let weight = weight + (frame.unread_loose_weight as f64).min(unseen_weight(&sample.scan));
         ((weight * sample.row_bounds.rows_per_weight * sample.row_bounds.copies).max(expected), expected)
     }
 
     /// The most rows that one unit of a kept sample can give the call: the largest key's, times a join's copies of each.
-    fn rows_in_a_unit(&self, row: usize) -> f64 {
+    pub(super) fn rows_in_a_unit(&self, row: usize) -> f64 {
         let sample = self.groups.sample;
         // A few sampled keys do not show how many inner groups one key can have.
         let is_rare = self.groups.sampled_totals[self.sum][row] < MIN_GROUP_ROWS * self.cluster_size(row);

@@ -144,6 +144,7 @@ pub struct Planned {
 pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
     let planned = Query::new(request, tables).and_then(|query| {
         let (_, plan) = with_constants(request, query.clone(), tables)?;
+        refuse_lost_branches(&plan, tables)?;
         let (schema, joined) = match query.window_call {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
             None => (query.schema_with_keys(), Vec::new()),
@@ -151,6 +152,16 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
         Ok(Planned { derivation: Derivation::keep(query, &plan, tables), plan, answer_schema: Some(schema), joined })
     });
     planned.map_err(|error| error.pointing_into(&request.sql))
+}
+
+/// Fails if a further branch of the plan's scan needs a lost file, as a node does for the first table of any job. Estimates
+/// would count the file's rows twice if it had merely been renamed.
+fn refuse_lost_branches(plan: &Plan, tables: &Tables) -> error::Result<()> {
+    for (name, own_blocks) in receipt::scanned_tables(plan, tables).into_iter().skip(1) {
+        let needed = firstlight_model::BlockSet::from_iter(plan.scan.needed()).relative_to(own_blocks);
+        needed.ranges().iter().try_for_each(|blocks| tables[name].refuse_lost(blocks.clone()))?;
+    }
+    Ok(())
 }
 
 /// Makes the stored plan, after putting into a batch query the values that can be read for it now. Also returns that query.

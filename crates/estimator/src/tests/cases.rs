@@ -73,7 +73,7 @@ fn a_mean_is_a_proportion_only_if_its_values_are_zero_or_one() {
             Some(Row { amount: if rng.unit() < 0.02 / amount { amount } else { 0.0 }, ..rng.row(1) })
         };
         let (query, job) = (TestQuery::new(log(&[400; 300], 1, row), false), Job { until_error: Some("3%"), ..JOB });
-        precision(&query.estimate(job, 290, &[plain("mean", MEAN)], None).1.grades, false)
+        precision(&query.estimate(job, 290, &[plain("mean", MEAN)], None).1.grades, crate::MIN_GROUP_SHARE)
     };
     assert_eq!(precision_with(1.0), Precision::Sufficient);
     assert_ne!(precision_with(2.0), Precision::Sufficient);
@@ -114,7 +114,7 @@ fn two_million_blocks_are_apportioned_to_their_days() {
 fn precision_rises_with_the_blocks_read() {
     let query = steady();
     let at = |chunks, until_error, outputs: &[_]| {
-        precision(&query.estimate(Job { until_error, ..JOB }, chunks, outputs, None).1.grades, false)
+        precision(&query.estimate(Job { until_error, ..JOB }, chunks, outputs, None).1.grades, crate::MIN_GROUP_SHARE)
     };
     let outputs = [plain("n", COUNT), plain("max", MAX)];
     assert_eq!(at(8, Some("50%"), &outputs), Precision::Imprecise);

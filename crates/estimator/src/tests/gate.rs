@@ -87,7 +87,9 @@ fn check(name: &str, queries: &[TestQuery], job: Job, outputs: &[OutputColumn<'_
             let is_usable = |it| if top.is_some() { is_usable_top(&exact, it) } else { is_usable(outputs, &exact, it) };
             let usable = answers.iter().rposition(|answer| !is_usable(answer)).map_or(0, |at| at + 1);
             waits.push(CUTS.get(usable).copied().unwrap_or(query.blocks()));
-            let precision = |(_, intervals): &(Evaluated, Intervals)| precision(&intervals.grades, top.is_some());
+            let precision = |(_, intervals): &(Evaluated, Intervals)| {
+                precision(&intervals.grades, top.map_or(crate::MIN_GROUP_SHARE, |_| 0.0))
+            };
             usable_too_soon +=
                 u64::from(answers[..usable].iter().any(|answer| precision(answer) > Precision::Imprecise));
 
@@ -252,7 +254,7 @@ fn a_sum_gets_no_interval_and_does_not_stop_if_the_index_has_no_bounds() {
     for chunks in [16, 128, 599] {
         let (_, intervals) = query.estimate(job, chunks, &[plain("n", COUNT), plain("sum", SUM)], None);
         assert_eq!(Vec::from_iter(intervals.columns.iter().map(|column| column.low.null_count())), [0, 3]);
-        assert_ne!(precision(&intervals.grades, false), Precision::Sufficient);
+        assert_ne!(precision(&intervals.grades, crate::MIN_GROUP_SHARE), Precision::Sufficient);
     }
 }
 
@@ -387,7 +389,8 @@ fn a_job_is_not_usable_before_it_has_read_a_key_that_the_index_shows() {
     let outputs = [plain("mean", MEAN)];
     for seed in 0..FEW_SEEDS {
         let mut answers = CUTS.iter().map(|&chunks| query.estimate(Job { seed, ..JOB }, chunks, &outputs, None));
-        let usable = answers.find(|(_, intervals)| precision(&intervals.grades, false) >= Precision::Usable);
+        let usable =
+            answers.find(|(_, intervals)| precision(&intervals.grades, crate::MIN_GROUP_SHARE) >= Precision::Usable);
         assert!(usable.is_none_or(|(shown, _)| shown.groups.len() == 3), "seed {seed}");
     }
 }

@@ -167,6 +167,7 @@ impl TestQuery {
         };
         statistics.extend(self.has_key_bounds.then(|| ExpressionBounds {
             is_column: true,
+            null_shares: None,
             zones: Default::default(),
             role: Role::Key(0),
             min: keys(i64::min),
@@ -236,6 +237,7 @@ pub fn day_bounds(min: ArrayRef, max: ArrayRef) -> ExpressionBounds {
     let day = |times: &ArrayRef| div(&cast(times, &DataType::Int64).unwrap(), &Int64Array::new_scalar(DAY_SECONDS));
     ExpressionBounds {
         is_column: false,
+        null_shares: None,
         role: Role::Key(1),
         min,
         max,

@@ -112,7 +112,8 @@ fn check(name: &str, query: &TestQuery, job: Job, outputs: &[OutputColumn<'_>]) 
         waits.push(CUTS.get(usable).copied().unwrap_or(job.chunks.len()));
 
         let of = |answer| Misses::of(&exact, answer).0;
-        let stopped = answers.iter().find(|(_, it)| precision(&it.grades, false) == Precision::Sufficient);
+        let stopped =
+            answers.iter().find(|(_, it)| precision(&it.grades, crate::MIN_GROUP_SHARE) == Precision::Sufficient);
         misses[0].0.extend(answers.iter().map(of).find(|misses| !misses.is_empty()).unwrap_or_default());
         misses[1].0.extend(answers.get(usable).into_iter().flat_map(of));
         misses[2].0.extend(stopped.into_iter().flat_map(of));
@@ -163,7 +164,7 @@ fn a_low_level_forecasts_the_rows_that_a_usable_estimate_needs() {
         let query = table(|rng, _| rng.row(groups));
         let needed = 1537.0 * groups as f64 / (BLOCKS.iter().sum::<u64>() as f64 * SHARES[1]);
         let (_, intervals) = SampledJob::new(&query, JOB).answer(2 * BLOCKS_PER_LEVEL, &[plain("n", COUNT)]);
-        let forecast = crate::shortfall(&intervals.grades, false);
+        let forecast = crate::shortfall(&intervals.grades, crate::MIN_GROUP_SHARE);
         assert!((0.9..1.6).contains(&(forecast / needed)), "{forecast} times as many rows, and not {needed}");
     }
 }
@@ -314,8 +315,9 @@ fn check_percentiles(name: &str, query: &TestQuery, outputs: &[OutputColumn<'_>]
             // Part of the next level, or a few of the table's own blocks, are in the cut too.
             let answer = job.answer((level + 1) * BLOCKS_PER_LEVEL + 2, outputs);
             misses.0.extend(Misses::of(&exact, &answer).0);
-            let cell = answer.1.columns[0].cells[0].filter(|_| level + 1 == SHARES.len());
-            widths.extend(cell.map(|cell| (cell.high - cell.low) / 2.0 / cell.value));
+            let (column, value) = (&answer.1.columns[0], answer.0.values[0][0]);
+            let low = column.low.iter().next().flatten().filter(|_| level + 1 == SHARES.len());
+            widths.extend(low.map(|low| (column.high.value(0) - low) / 2.0 / value));
         }
     }
     let shares = misses.each_ref().map(Misses::covered_and_far_off);

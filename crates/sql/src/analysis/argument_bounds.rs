@@ -80,6 +80,13 @@ impl<'a> BoundsBuilder<'a> {
         Ok(arguments)
     }
 
+    /// The range of `expr` at `depth`, whichever blocks its rows are from.
+    pub(super) fn range_of(&mut self, expr: &Expr, depth: usize) -> Result<ValueRange> {
+        self.nodes_left = MAX_NODES;
+        let bounds = self.expression(expr, depth, &[])?;
+        Ok(self.overall(&bounds))
+    }
+
     fn argument(&mut self, call: &AggregateFunction, nth: usize, depth: usize) -> Result<ArgumentBounds> {
         let argument = function_of(call).ok().and_then(|(_, values)| values.get(nth));
         let guards = Vec::from_iter(call.params.filter.iter().flat_map(|filter| split_conjunction(filter)));
@@ -224,7 +231,9 @@ impl<'a> BoundsBuilder<'a> {
                 let guards = guards.iter().copied().filter(|guard| guard.column_refs().iter().all(is_passed_on));
                 self.expression(&projection.expr[place], below, &Vec::from_iter(guards))
             }
-            LogicalPlan::SubqueryAlias(_) => self.column(place, below, &[]),
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => {
+                self.column(place, below, &[])
+            }
             LogicalPlan::Filter(filter) => {
                 let guards = [guards, &split_conjunction(&filter.predicate)].concat();
                 Ok(narrowed(self.column(place, below, &guards)?, &column, data_type, &guards))
@@ -278,7 +287,11 @@ impl<'a> BoundsBuilder<'a> {
         // A zone of Parquet may also have blocks with bounds, whose values the census lacks.
         let zones = table.zones().clone();
         let is_counted = zones.is_per_block() || !self.path.is_weighed_in_rows() && min.null_count() == min.len();
-        let census = self.sample.filter(|_| is_counted).and_then(|sample| sample.range_where_unbounded(column));
+        // The files that a sample lacks have no census. That matters only where their rows are scaled, as part of a key.
+        let scales_uncovered =
+            |it: &Sample| self.group_rows.is_finite() && it.design().key.is_some() && !it.uncovered().is_empty();
+        let census = self.sample.filter(|sample| is_counted && !scales_uncovered(sample));
+        let census = census.and_then(|sample| sample.range_where_unbounded(column));
         let otherwise = census.map_or(ValueRange::ANY, |[low, high]| ValueRange { low: low * tick, high: high * tick });
         let may_hold_nan = table.may_hold_nan(column, self.sample.is_some());
         Arc::new(move |block| match zones.of(block) {

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, NullArray};
+use arrow::array::{Array, ArrayRef, Float64Array, NullArray};
 use arrow::compute::concat;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, col};
@@ -135,7 +135,11 @@ fn shared_expressions(branches: &[PlanSplit], zones: &Zones) -> Vec<ExpressionBo
         let joined =
             |end: fn(&ExpressionBounds) -> &dyn Array| concat(&Vec::from_iter(all.iter().map(|it| end(it)))).ok();
         let (min, max) = (joined(|it| &*it.min)?, joined(|it| &*it.max)?);
-        Some(ExpressionBounds { min, max, zones: zones.clone(), ..first })
+        let shares_of =
+            |it: &&ExpressionBounds| it.null_shares.clone().unwrap_or_else(|| vec![0.0; it.min.len()].into());
+        let has_nulls = all.iter().any(|it| it.null_shares.is_some());
+        let null_shares = has_nulls.then(|| Vec::from_iter(all.iter().map(shares_of)).iter().flatten().collect());
+        Some(ExpressionBounds { min, max, null_shares, zones: zones.clone(), ..first })
     };
     of_branch(&branches[0]).into_iter().filter_map(shared).collect()
 }
@@ -152,6 +156,7 @@ fn shape_and_bounds(path: &ScanPath, role: Role, expr: Expr) -> Option<(Expr, Ex
                 is_column: true,
                 min: values.clone(),
                 max: values,
+                null_shares: None,
                 zones: path.table.zones().clone(),
                 evaluate,
             },
@@ -196,5 +201,11 @@ fn bounds_of(path: &ScanPath, sample: Option<&Sample>, role: Role, expr: &Expr) 
         Ok(expression.evaluate(&RowBatch::new(columns, values.len())).map_err(Error::from)?)
     };
     let (is_column, zones) = (expr.try_as_col().is_some(), path.table.zones().clone());
-    Some(ExpressionBounds { role, is_column, min, max, zones, evaluate: Box::new(evaluate) })
+    let nulls = &path.table.zone_statistics(path.columns[place]).null_counts;
+    let shares = nulls.iter().zip(path.table.zone_rows()).map(|(nulls, rows)| match nulls? {
+        0 => Some(0.0),
+        nulls => Some((nulls as f64 / rows? as f64).min(1.0)),
+    });
+    let null_shares = nulls.iter().any(|count| count != Some(0)).then(|| shares.collect::<Float64Array>());
+    Some(ExpressionBounds { role, is_column, min, max, null_shares, zones, evaluate: Box::new(evaluate) })
 }

@@ -13,10 +13,10 @@ use arrow::datatypes::{DataType, Float64Type, Int32Type, UInt64Type};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use firstlight_compute::Page;
 use firstlight_compute::aggregate::Aggregation;
-use firstlight_estimator::{CutSample, OutputColumn, Quantity, Reason, Selection};
+use firstlight_estimator::{CutSample, OutputColumn, Quantity, Reason, Selection, in_branches};
 use firstlight_model::api::Column;
 
-use super::branches::in_branch;
+use super::branches::{BRANCH, in_branch};
 use super::proportions::quantity_of;
 use super::split::{PlanSplit, key_columns};
 use crate::error::{Error, Result};
@@ -68,6 +68,11 @@ impl EstimatedColumn {
     fn in_branch(&self, number: i32) -> Result<EstimatedColumn> {
         Ok(EstimatedColumn::new(self.name.clone(), in_branch(&self.formula, number)?, &self.node))
     }
+}
+
+/// The branch of each group of an aggregate that stands for a union.
+fn branch_numbers(aggregation: &Aggregation, page: &Page) -> Result<Vec<i32>> {
+    Ok(cast(&aggregation.evaluate(page)?.0[0], &DataType::Int32)?.as_primitive::<Int32Type>().values().to_vec())
 }
 
 /// The columns for rows to carry, and for each estimated column the reason why some of its cells have no interval.
@@ -168,9 +173,8 @@ impl IntervalAnalysis {
             return self.intervals_of(&self.estimated, sample, aggregation, page, selection);
         }
         // Each branch is estimated as if it stood alone, since its groups have no rows for the others' calls.
-        let numbers = cast(&aggregation.evaluate(page)?.0[0], &DataType::Int32)?;
         let mut branches = BTreeMap::<i32, Vec<u32>>::new();
-        for (&number, row) in numbers.as_primitive::<Int32Type>().values().iter().zip(0..) {
+        for (number, row) in branch_numbers(aggregation, page)?.into_iter().zip(0..) {
             branches.entry(number).or_default().push(row);
         }
         let (mut parts, mut places) = (Vec::new(), vec![(0, 0); page.rows()]);
@@ -204,7 +208,9 @@ impl IntervalAnalysis {
             let exact = || [(); 2].map(|()| Float64Array::new_null(page.rows()));
             carried.extend(own.map_or_else(exact, |own| [own.low, own.high]).map(|it| Arc::new(it) as ArrayRef));
         }
-        carried.push(Arc::new(intervals.grades));
+        let is_union = columns[0].node.schema.field(0).name() == BRANCH;
+        let numbers = is_union.then(|| branch_numbers(aggregation, page)).transpose()?;
+        carried.push(Arc::new(numbers.map(|it| in_branches(&intervals.grades, &it)).unwrap_or(intervals.grades)));
         Ok((carried, reasons))
     }
 

@@ -15,14 +15,20 @@ use super::interval_arithmetic::measures;
 use super::size_limits::SizeLimits;
 use super::split::broadcast_paths;
 use crate::error::{Error, Result};
-use crate::operators::{ScanPath, local};
+use crate::operators::{Operator, ScanPath, local};
 
 /// The most rows that the row-wise joins of `path` can make of one. It is infinite if that is not known.
 pub(crate) fn most_copies(path: &ScanPath) -> Result<f64> {
+    copies_by(path.row_wise())
+}
+
+/// The same for the joins among these `operators`.
+pub(super) fn copies_by(operators: &[Operator]) -> Result<f64> {
     let mut copies = 1.0;
-    for operator in path.row_wise() {
-        if let LogicalPlan::Join(join @ Join { join_type: JoinType::Inner | JoinType::Left | JoinType::Right, .. }) =
-            &operator.plan
+    for operator in operators {
+        if let LogicalPlan::Join(
+            join @ Join { join_type: JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full, .. },
+        ) = &operator.plan
         {
             let keys = join.on.iter().map(|(left, right)| if operator.side == 0 { right } else { left });
             copies *= most_matches(operator.other_inputs()[0], &Vec::from_iter(keys), join.null_equality)?.max(1.0);

@@ -48,6 +48,8 @@ pub(crate) struct Ranking {
     pub key: Estimate,
     pub is_descending: bool,
     pub length: usize,
+    /// Whether the key is a column of the answer, so that a job stops only once it is precise in every row.
+    pub is_shown: bool,
 }
 
 impl Membership {
@@ -101,7 +103,7 @@ impl Membership {
                         let is_judged = ranking.is_none() && uses_calls(&first.expr);
                         let key = formula(&first.expr).filter(|_| is_judged).and_then(estimate);
                         depends_on_other_groups |= key.is_none();
-                        ranking = key.map(|key| Ranking { key, is_descending: !first.asc, length });
+                        ranking = key.map(|key| Ranking { key, is_descending: !first.asc, length, is_shown: false });
                     }
                 }
                 LogicalPlan::Limit(_) if is_sorted_by_estimates => depends_on_other_groups = true,
@@ -109,7 +111,10 @@ impl Membership {
             }
             lineage.pass(operator);
         }
-        let ranking = ranking.filter(|_| !depends_on_other_groups);
+        let mut shown = lineage.columns.into_iter().filter_map(Origin::formula);
+        let ranking = ranking
+            .filter(|_| !depends_on_other_groups)
+            .map(|it| Ranking { is_shown: shown.any(|column| column == it.key.formula), ..it });
         (!conditions.is_empty() || ranking.is_some() || depends_on_other_groups).then(|| Membership {
             base: node.schema.clone(),
             conditions,

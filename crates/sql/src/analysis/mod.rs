@@ -5,6 +5,7 @@
 //! - [`branches`]: expressions that differ between the branches of a union of aggregates.
 //! - [`intervals`]: which columns of an estimate can have confidence intervals.
 //! - [`derived`]: which of those that are computed from several groups can too.
+//! - [`weighted_sums`]: how much a group that the sample lacks could add to those.
 //! - [`proportions`]: which of those columns are proportions, whose errors are judged in points.
 //! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
 //! - [`within_keys`]: which self-joins and windows can be run key by key, on that sample.
@@ -37,4 +38,5 @@ pub(crate) mod shared_scan;
 pub(crate) mod size_limits;
 pub(crate) mod split;
 pub(crate) mod union_scan;
+pub(crate) mod weighted_sums;
 pub(crate) mod within_keys;

@@ -15,6 +15,7 @@ use super::estimator_setup::{estimator_for, union_estimator};
 use super::finisher::{AnswerRows, Apply, Finisher};
 use super::known_count;
 use super::large_result::LargeResult;
+use super::missing_groups::MissingGroups;
 use super::output::{Destination, destination, encoded, exact};
 use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::reducer::Reducer;
@@ -24,6 +25,7 @@ use crate::analysis::derived::{DerivedColumns, is_scaled_roll_up};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
+use crate::analysis::weighted_sums::WeightedSum;
 use crate::error::Result;
 use crate::operators::{Grouping, RowBatch, local};
 
@@ -39,6 +41,7 @@ pub(crate) struct AnswerBuilder {
     large_result: Option<LargeResult>,
     analysis: IntervalAnalysis,
     pub(super) derived: Option<DerivedColumns>,
+    weighted_sums: Vec<WeightedSum>,
     /// Scales early answers up. Without it, an early answer is the result over the blocks read so far.
     pub(super) estimator: Option<Estimator>,
     /// Whether the scan starts with the table's kept sample.
@@ -89,7 +92,10 @@ impl AnswerBuilder {
         // Under a second aggregate reducers send aggregate state, which cannot be merged as sorted rows.
         let large_result = large_result.filter(|_| split.regrouping.is_none());
         let derived = DerivedColumns::of(split, plan);
-        Ok(AnswerBuilder { estimator, large_result, derived, ..AnswerBuilder::unscaled(split, plan, columns)? })
+        let is_replicated = derived.is_some() && estimator.is_some();
+        let weighted_sums = if is_replicated { WeightedSum::all_in(split)? } else { Vec::new() };
+        let unscaled = AnswerBuilder::unscaled(split, plan, columns)?;
+        Ok(AnswerBuilder { estimator, large_result, derived, weighted_sums, ..unscaled })
     }
 
     /// A builder that never scales or spills, as continuous queries need.
@@ -100,6 +106,7 @@ impl AnswerBuilder {
             large_result: None,
             analysis: IntervalAnalysis::new(split, &columns)?,
             derived: None,
+            weighted_sums: Vec::new(),
             estimator: None,
             has_sample: plan.scan.has_sample(),
             has_keys: split.grouping.as_ref().is_some_and(|node| !node.group_expr.is_empty()),
@@ -302,8 +309,11 @@ impl AnswerBuilder {
             plain()?
         };
 
-        let (mut errors, spread) =
-            (Errors::new(&self.analysis, partials, &shown.rows), self.spread(grouping, partials, &shown.rows)?);
+        let offered: usize = partials.iter().map(|partial| partial.scaled.offered).sum();
+        // Reducers mark the copies that their own joins make of a group. The coordinator's are only counted.
+        let repeats = grouping.sets() * shown.row_count.div_ceil(offered.max(1)).max(1);
+        let mut errors = Errors::new(&self.analysis, partials, &shown.rows, repeats);
+        let spread = self.spread(grouping, partials, &shown.rows, coverage)?;
         for &(place, _) in self.derived.iter().flat_map(|derived| &derived.columns) {
             let own = spread.columns.iter().find(|column| column.place == place);
             errors.add_derived(&self.columns[place].name, own, self.until_error);
@@ -318,7 +328,6 @@ impl AnswerBuilder {
         let counted_rows = partials.iter().map(|partial| partial.counted_rows).sum::<f64>() / grouping.sets() as f64;
         let lacks_group = partials.iter().any(|partial| partial.largest_unread_group > MIN_GROUP_SHARE * counted_rows);
         let undecided = self.reducer.membership.as_ref().map_or_else(Undecided::default, |membership| {
-            let offered: usize = partials.iter().map(|partial| partial.scaled.offered).sum();
             let contenders = partials.iter().flat_map(|partial| &partial.contenders);
             Undecided::among(membership, contenders, offered.saturating_sub(shown.row_count))
         });
@@ -347,9 +356,27 @@ impl AnswerBuilder {
     }
 
     /// How the `shown` rows vary between the replicates, if the answer has derived columns.
-    fn spread(&self, grouping: &Grouping, partials: &[PartialResult], shown: &RowBatch) -> Result<Spread> {
-        let Some(derived) = &self.derived else { return Ok(Spread::default()) };
-        let finish = |groups| Ok(self.finisher.of_groups(groups, &self.reducer, false)?.rows);
+    fn spread(
+        &self,
+        grouping: &Grouping,
+        partials: &[PartialResult],
+        shown: &RowBatch,
+        coverage: &Coverage,
+    ) -> Result<Spread> {
+        let (Some(derived), Some(estimator)) = (&self.derived, &self.estimator) else { return Ok(Spread::default()) };
+        let rows = if self.weighted_sums.is_empty() { 0.0 } else { estimator.at(coverage)?.unseen_rows() };
+        let missing = MissingGroups { sums: &self.weighted_sums, rows };
+        if !missing.are_bounded() {
+            return Ok(Spread::default());
+        }
+        let finish = |groups, replicate: Option<usize>| {
+            let answer =
+                self.finisher.of_groups_adjusted(groups, &self.reducer, false, &|schema, rows| match replicate {
+                    Some(replicate) => missing.moved(schema, rows, replicate),
+                    None => Ok(rows),
+                });
+            Ok(answer?.rows)
+        };
         match Spread::of(derived, partials, (grouping.aggregation.functions().len(), shown), finish)
             .map_err(Failure::from)
         {

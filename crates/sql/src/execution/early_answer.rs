@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::{Array, Float64Array, UInt64Array};
 use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
-use firstlight_estimator::{has_few_loose_rows, precision, shortfall, with_column};
+use firstlight_estimator::{MIN_GROUP_SHARE, has_few_loose_rows, precision, shortfall, with_column};
 
 use super::partial_result::PartialResult;
 use super::replication::ColumnSpread;
@@ -28,12 +28,19 @@ pub(super) struct Errors {
     no_interval: BTreeMap<String, String>,
     so_far: BTreeSet<String>,
     has_plain_estimates: bool,
-    is_top_k: bool,
+    /// The share of the shown rows' sizes from which a group counts.
+    min_share: f64,
 }
 
 impl Errors {
-    /// The errors of the columns that are functions of one group, which the `rows` carry.
-    pub(super) fn new(analysis: &IntervalAnalysis, partials: &[PartialResult], rows: &RowBatch) -> Errors {
+    /// The errors of the columns that are functions of one group, which the `rows` carry. Each input row is counted
+    /// in so many `repeats` of them, as it is under `CUBE`.
+    pub(super) fn new(
+        analysis: &IntervalAnalysis,
+        partials: &[PartialResult],
+        rows: &RowBatch,
+        repeats: usize,
+    ) -> Errors {
         let (mut no_interval, mut so_far) = (analysis.no_interval.clone(), BTreeSet::new());
         for (place, name) in analysis.estimated().enumerate() {
             // Partitions may give different reasons. Taking the least makes the choice independent of their order.
@@ -47,8 +54,9 @@ impl Errors {
         }
         let bounds = analysis.bounds(rows).into_iter().map(|(name, ends)| (name.to_owned(), ends.map(Clone::clone)));
         let grades = analysis.grades(rows);
-        let (has_plain_estimates, is_top_k) = (grades.is_some(), analysis.is_top_k());
-        Errors { bounds: bounds.collect(), grades, no_interval, so_far, has_plain_estimates, is_top_k }
+        let has_plain_estimates = grades.is_some();
+        let min_share = if analysis.is_top_k() { 0.0 } else { MIN_GROUP_SHARE / repeats as f64 };
+        Errors { bounds: bounds.collect(), grades, no_interval, so_far, has_plain_estimates, min_share }
     }
 
     /// Adds a derived column, with its `spread` if its calls were replicated.
@@ -66,7 +74,7 @@ impl Errors {
 
     /// Completes an `answer` of so many `rows`, whose precision is `at_most` this. Its shortfall is that of its variances.
     pub(super) fn describe(self, answer: ProgramAnswer, rows: usize, at_most: Precision) -> Result<ProgramAnswer> {
-        let Errors { bounds, grades, no_interval, so_far, is_top_k, .. } = self;
+        let Errors { bounds, grades, no_interval, so_far, min_share, .. } = self;
         let has_intervals =
             |name: &str| bounds.iter().any(|(own, [low, _])| own == name && low.null_count() < low.len());
         let without_intervals = Vec::from_iter(no_interval.keys().filter(|name| !has_intervals(name)));
@@ -74,7 +82,7 @@ impl Errors {
         let has_unknown_error = without_intervals.iter().any(|&name| !so_far.contains(name));
         let (precision, has_few_loose_rows, shortfall) =
             match grades.map(|it| UInt64Array::from_iter_values(it.iter().flatten())) {
-                Some(it) => (precision(&it, is_top_k), has_few_loose_rows(&it, is_top_k), shortfall(&it, is_top_k)),
+                Some(it) => (precision(&it, min_share), has_few_loose_rows(&it, min_share), shortfall(&it, min_share)),
                 None => (Precision::Usable, true, 1.0),
             };
         let precision = precision.min(if has_unknown_error { at_most.min(Precision::Usable) } else { at_most });

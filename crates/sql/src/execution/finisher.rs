@@ -91,16 +91,29 @@ impl Finisher {
 
     /// The answer, given the whole output of the first aggregate.
     pub(crate) fn of_groups(&self, groups: RowBatch, reducer: &Reducer, exact: bool) -> Result<AnswerRows> {
+        self.of_groups_adjusted(groups, reducer, exact, &|_, rows| Ok(rows))
+    }
+
+    /// The same, with the output of a second aggregate and of each later operator passed through `adjust`, with its schema.
+    pub(crate) fn of_groups_adjusted(
+        &self,
+        groups: RowBatch,
+        reducer: &Reducer,
+        exact: bool,
+        adjust: &dyn Fn(&DFSchemaRef, RowBatch) -> Result<RowBatch>,
+    ) -> Result<AnswerRows> {
         let feed = |sink: Sink<'_>| reducer.pipeline.run(groups.clone(), sink);
         let rows = match &reducer.regrouping {
             Some(regrouping) => {
                 let mut pages = Vec::new();
                 feed(&mut |rows| regrouping.fold(&mut pages, &rows))?;
-                regrouping.finalize(&pages)?
+                adjust(&self.reduced, regrouping.finalize(&pages)?)?
             }
             None => local::collect(&self.reduced, feed)?,
         };
-        self.finalize(reducer, &rows, rows.count, exact, &mut local::apply)
+        self.finalize(reducer, &rows, rows.count, exact, &mut |node, inputs| {
+            adjust(node.schema(), local::apply(node, inputs)?)
+        })
     }
 
     /// Sorts the merged rows and runs the remaining operators. `offered` counts the rows before the top-k dropped any.

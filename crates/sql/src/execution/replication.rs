@@ -89,13 +89,13 @@ impl ColumnSpread {
 }
 
 impl Spread {
-    /// The spread of the `shown` rows, which `finish` makes of the groups of an aggregate with so many `calls`. It has no
-    /// columns unless every group was replicated.
+    /// The spread of the `shown` rows, which `finish` makes of the groups of an aggregate with so many `calls`, given
+    /// the number of their replicate. It has no columns unless every group was replicated.
     pub(super) fn of(
         derived: &DerivedColumns,
         partials: &[PartialResult],
         (calls, shown): (usize, &RowBatch),
-        finish: impl Fn(RowBatch) -> Result<RowBatch>,
+        finish: impl Fn(RowBatch, Option<usize>) -> Result<RowBatch>,
     ) -> Result<Spread> {
         let Some(groups) = gather(partials)? else { return Ok(Spread::default()) };
         let keys = groups.columns.len() - calls;
@@ -108,7 +108,7 @@ impl Spread {
         // A group's number tells its row from others that show the same keys, or none.
         let numbers: ArrayRef = Arc::new(UInt32Array::from_iter_values(0..groups.count as u32));
         let numbered = RowBatch { carried: vec![numbers], ..groups.clone() };
-        let Some(base) = in_order_of(shown, finish(numbered.clone())?)?.filter(|_| !places.is_empty()) else {
+        let Some(base) = in_order_of(shown, finish(numbered.clone(), None)?)?.filter(|_| !places.is_empty()) else {
             return Ok(Spread::default());
         };
         let mut matcher = Matcher::new(&base, &derived.exact)?;
@@ -117,7 +117,7 @@ impl Spread {
         for replicate in 0..REPLICATES {
             let mut moved = numbered.clone();
             replicated.iter().for_each(|(call, columns)| moved.columns[keys + call] = columns[replicate].clone());
-            let cells = matcher.values(&finish(moved)?, &places)?.into_iter().flatten();
+            let cells = matcher.values(&finish(moved, Some(replicate))?, &places)?.into_iter().flatten();
             for ((squares, &value), moved) in squares.iter_mut().flatten().zip(values.iter().flatten()).zip(cells) {
                 *squares += change(value, moved).powi(2);
             }
@@ -125,7 +125,7 @@ impl Spread {
         let (hidden_rows, is_rare) = (matcher.unmatched.len() as u64, groups.carried[0].as_boolean());
         let without_rare = match is_rare.true_count() {
             0 => values.clone(),
-            _ => matcher.values(&finish(numbered.filter(&not(is_rare)?)?)?, &places)?,
+            _ => matcher.values(&finish(numbered.filter(&not(is_rare)?)?, None)?, &places)?,
         };
         let column = |(nth, &place): (usize, &usize)| {
             let cells = (0..base.count).map(|row| cell(values[nth][row], squares[nth][row], without_rare[nth][row]));

@@ -3,8 +3,8 @@
 //! Each reducer judges the groups that it shows and the largest of the others. The coordinator then sets them against the
 //! cut-off of the whole top k.
 //!
-//! Invariant: a job does not stop while a group that counts could be on the wrong side of a filter, or could beat the last
-//! row of a top k by more than the error that was asked for.
+//! Invariant: a job does not stop while a group that counts could be on the wrong side of a filter, or could beat an
+//! earlier row of a top k by more than the error that was asked for.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use firstlight_compute::aggregate::Aggregation;
 use firstlight_estimator::{CutSample, Limits, MIN_GROUP_SHARE, OutputColumn};
 use serde::{Deserialize, Serialize};
 
-use crate::analysis::membership::{Condition, Estimate, Membership};
+use crate::analysis::membership::{Condition, Estimate, Membership, Ranking};
 use crate::error::{Error, Result};
 use crate::operators::{Expression, Pipeline, RowBatch};
 
@@ -36,12 +36,25 @@ pub(crate) struct Contender {
     passes: bool,
     /// Whether its exact values will fare the same.
     is_decided: bool,
-    /// Its estimated ranking key, signed so that more is better, and the best that the exact one could be.
+    /// Its estimated ranking key, signed so that more is better, and the best and the worst that the exact one could be.
     score: f64,
     best_score: f64,
+    worst_score: f64,
     /// The error allowed in the score.
     tolerance: f64,
     rows: f64,
+}
+
+impl Contender {
+    /// The score that the group is sure to come within the allowed error of.
+    fn assured_score(&self, ranking: &Ranking) -> f64 {
+        if ranking.is_shown { self.score } else { self.score.min(self.worst_score + self.tolerance) }
+    }
+
+    /// Whether the group could pass `score` by more than the allowed error.
+    fn could_beat(&self, score: f64) -> bool {
+        self.best_score - self.tolerance > score
+    }
 }
 
 /// What is still open about which groups belong in an answer.
@@ -60,21 +73,27 @@ impl Undecided {
         dropped: usize,
     ) -> Undecided {
         let (mut shown, mut hidden): (Vec<&Contender>, Vec<_>) = contenders.partition(|it| it.passes);
-        let mut cut_off = f64::NEG_INFINITY;
-        if let Some(ranking) = membership.ranking.as_ref().filter(|it| (1..=shown.len()).contains(&it.length)) {
+        let (mut cut_off, mut is_order_open) = (f64::NEG_INFINITY, false);
+        if let Some(ranking) = &membership.ranking {
             shown.sort_by(|a, b| b.score.total_cmp(&a.score));
-            hidden.extend(shown.split_off(ranking.length));
-            cut_off = shown[ranking.length - 1].score;
+            if (1..=shown.len()).contains(&ranking.length) {
+                hidden.extend(shown.split_off(ranking.length));
+                cut_off = shown.iter().map(|group| group.assured_score(ranking)).fold(f64::INFINITY, f64::min);
+            }
+            let could_swap = |pair: &[&Contender]| pair[1].could_beat(pair[0].assured_score(ranking));
+            is_order_open = !ranking.is_shown && shown.windows(2).any(could_swap);
         }
         hidden.retain(|group| group.best_score >= cut_off);
 
         let min_rows = MIN_GROUP_SHARE * shown.iter().map(|group| group.rows).sum::<f64>();
-        let could_enter = hidden.iter().filter(|group| group.best_score - group.tolerance > cut_off);
+        let could_enter = hidden.iter().filter(|group| group.could_beat(cut_off));
         let could_leave = shown.iter().filter(|group| !group.is_decided);
         let unjudged = if membership.depends_on_other_groups { dropped } else { 0 };
         Undecided {
             hidden_groups: (hidden.len() + unjudged) as u64,
-            forbids_stopping: unjudged > 0 || could_enter.chain(could_leave).any(|group| group.rows >= min_rows),
+            forbids_stopping: unjudged > 0
+                || is_order_open
+                || could_enter.chain(could_leave).any(|group| group.rows >= min_rows),
         }
     }
 }
@@ -168,11 +187,12 @@ impl Judge<'_> {
         let ranks = ranking.map(|it| Ok::<_, Error>((it.is_descending, self.limits(&it.key, page)?))).transpose()?;
         let sizes = self.sample.group_sizes(self.aggregation, page)?;
         let contender = |(row, verdict): (usize, Option<bool>)| {
-            let (score, best_score, tolerance) = match ranks.as_ref().map(|(descends, it)| (descends, it[row])) {
-                Some((true, key)) => (key.value, key.high, key.tolerance),
-                Some((false, key)) => (-key.value, -key.low, key.tolerance),
-                None => (0.0, 0.0, 0.0),
-            };
+            let (score, best_score, worst_score, tolerance) =
+                match ranks.as_ref().map(|(descends, it)| (descends, it[row])) {
+                    Some((true, key)) => (key.value, key.high, key.low, key.tolerance),
+                    Some((false, key)) => (-key.value, -key.low, -key.high, key.tolerance),
+                    None => (0.0, 0.0, 0.0, 0.0),
+                };
             // NULLs, which are NaN here, sort last.
             let score = score.max(f64::NEG_INFINITY);
             let (passes, is_decided) = (passes[row], verdict.is_some());
@@ -181,6 +201,7 @@ impl Judge<'_> {
                 is_decided,
                 score,
                 best_score,
+                worst_score,
                 tolerance,
                 rows: sizes[row],
             })

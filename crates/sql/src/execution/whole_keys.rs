@@ -26,6 +26,7 @@ use firstlight_storage::tables::SampleDesign;
 use super::answers::AnswerBuilder;
 use super::estimator_setup::estimator_with;
 use super::outer_aggregate::{OuterAggregate, OuterState};
+use super::outgrown_keys::KeySizes;
 use super::sampled_scan::sample_of;
 use super::units::{UnitGrouper, as_read_whole, carrying};
 use crate::analysis::block_statistics::outer_statistics;
@@ -59,6 +60,8 @@ struct InnerGroups {
     /// The row-wise operators between the two aggregates.
     pipeline: Pipeline,
     outer: OuterAggregate,
+    /// Empty counts, if the sample lacks some files, with the design that ranks the keys.
+    key_sizes: Option<(KeySizes, SampleDesign)>,
 }
 
 impl WholeKeys {
@@ -178,6 +181,7 @@ impl InnerGroups {
         let of_inner_groups = outer_statistics(below, node, sample, design.largest_key_rows * copies)?;
         Ok(InnerGroups {
             key_place,
+            key_sizes: sample.and_then(|it| Some((KeySizes::new(it, &plan.scan, copies)?, it.design().clone()))),
             estimator: estimator(BlockStatistics::default()),
             pipeline: Pipeline::new(&split.on_reducers)?,
             outer: OuterAggregate::new(&outer, plan, columns, estimator(of_inner_groups), !is_grouped_by_totals)?,
@@ -196,9 +200,17 @@ impl InnerGroups {
         let sample = self.estimator.at(coverage)?;
         let mut pages = OuterState::<Vec<Page>>::default();
         let (mut waiting, mut waiting_bytes) = (Vec::new(), 0);
+        let mut key_sizes = self.key_sizes.clone();
         for page in state {
             let page = page?;
             let groups = inner.evaluate(&page)?;
+            if let Some((sizes, design)) = &mut key_sizes {
+                // Only an aggregation that is observed counts its groups' rows.
+                let rows = inner.aggregation.observations(&page).and_then(|_| inner.aggregation.totals_of(0, &page));
+                for (group, rank) in design.ranks_of_keys(&groups.columns[self.key_place])?.into_iter().enumerate() {
+                    rank.map_or(Ok(()), |rank| sizes.add(rank, rows.as_ref().map_or(1.0, |rows| rows[group])))?;
+                }
+            }
             let (heavy, whole): (Vec<_>, Vec<_>) =
                 held(&groups.columns[self.key_place])?.into_iter().partition(|&(_, unit)| unit == READ_WHOLE);
 

@@ -25,6 +25,7 @@ use firstlight_storage::tables::SampleDesign;
 use super::caveats::Caveats;
 use super::estimator_setup::estimator_with;
 use super::outer_aggregate::{OuterAggregate, OuterState};
+use super::outgrown_keys::KeySizes;
 use super::sampled_scan::sample_of;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
@@ -49,6 +50,8 @@ struct WithinKeysProgram {
     scan: Scan,
     outer: OuterAggregate,
     caveats: Caveats,
+    /// Empty counts, if the sample lacks some files.
+    key_sizes: Option<KeySizes>,
 }
 
 /// Compiles the program of a plan that is marked as being within keys.
@@ -67,6 +70,7 @@ pub(crate) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
         // A window or a join over some of a key's rows may put it in a group that does not exist.
         outer: OuterAggregate::new(&parts.outer, plan, &query.columns, estimator, false)?,
         caveats: Caveats::new(&Scaling::of(&parts.outer, plan)?, &query.columns),
+        key_sizes: KeySizes::new(sample, &plan.scan, 1.0),
         parts,
     }))
 }
@@ -126,8 +130,13 @@ impl WithinKeysProgram {
     fn aggregate(&self, state: Pages<'_>, coverage: &Coverage) -> Result<OuterState<Vec<Page>>> {
         let (mut pages, mut waiting) = (OuterState::default(), Waiting::default());
         let rows_max = if coverage.complete { BATCH_ROWS } else { WAITING_ROWS_MAX };
+        let mut key_sizes = self.key_sizes.clone().filter(|_| !coverage.complete);
         for page in state {
-            for (unit, rows) in self.by_unit(rows_of(&page?), coverage)? {
+            let page = page?;
+            if let Some(sizes) = &mut key_sizes {
+                page.hashes().chunk_by(u32::eq).try_for_each(|rows| sizes.add(rows[0].into(), rows.len() as f64))?;
+            }
+            for (unit, rows) in self.by_unit(rows_of(&page), coverage)? {
                 waiting.rows += rows.count;
                 waiting.by_unit.entry(unit).or_default().push(rows);
             }
