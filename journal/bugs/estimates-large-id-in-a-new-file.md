@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of folders and estimates
-- **Tests:** `tests/sql/test_hostile_estimates.py::test_a_large_id_in_a_new_file_is_not_left_out_of_an_estimate_by_ids`
+- **Tests:** `tests/sql/test_hostile_estimates.py::test_a_large_id_in_a_new_file_is_not_left_out_of_an_estimate_by_ids`, `tests/sql/test_missing_groups.py::test_a_window_by_an_id_does_not_stop_without_a_large_id_of_a_new_file`
 
 **How it showed.** The job stopped at 9.02 million ± 0.07 for 9.9.
 

@@ -85,7 +85,9 @@ def test_a_job_does_not_stop_on_a_null_sum_of_groups_that_are_missing(cluster):
 
 
 def test_a_job_waits_for_a_small_branch_of_a_union(cluster):
-    sql = "SELECT 'all' AS k, count(*) AS n FROM t WHERE value > 0 UNION ALL SELECT 'few', count(*) FROM t WHERE refund = 7"
+    """The filters are costly, so that neither branch is read whole."""
+    branch = "SELECT count(*) AS n FROM t{} WHERE regexp_matches(refund::VARCHAR, '{}')"
+    sql = f"{branch.format(1, '[0-8]')} UNION ALL {branch.format(2, '^7+1+7+$')}"
     for *_, last in runs(cluster, sql, until_error="5%", small_rows=1000):
         for row, bounds in zip(last["rows"], last.get("intervals") or [], strict=False):
             assert bounds["n"][1] - bounds["n"][0] <= 0.1 * row["n"] + 2
@@ -103,3 +105,16 @@ def test_a_job_waits_for_a_small_branch_of_a_union(cluster):
 )
 def test_what_no_missing_value_could_change_still_stops_early(cluster, sql):
     assert [events[-1]["type"] for events in runs(cluster, sql, until_error="5%")] == ["stopped"] * 3
+
+
+def test_a_window_by_an_id_does_not_stop_without_a_large_id_of_a_new_file(cluster, tmp_path):
+    def scans(ids) -> pa.Table:
+        return pa.table({"id": ids, "step": np.arange(len(ids)) % 5})
+
+    write(tmp_path, "old.parquet", scans(np.arange(5_000_000) // 5 + 1), row_group_size=50_000)
+    cluster.add_table("scans", tmp_path, "1/16", sample_by="id", sample_seed=1)
+    cluster.run("table", "wait", "scans")
+    write(tmp_path, "new.parquet", scans(np.zeros(500_000, "int64")), row_group_size=50_000)
+    sql = "SELECT count(before) AS n FROM (SELECT lag(step) OVER (PARTITION BY id ORDER BY step) AS before FROM scans)"
+    last = cluster.api.run(f"{sql} {between_cuts(4)}", every="10ms", until_error="2%")[-1]
+    assert last["rows"][0]["n"] == pytest.approx(4_500_000, rel=0.04)

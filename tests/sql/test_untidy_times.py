@@ -15,7 +15,7 @@ FORMS = {
     "day": "SELECT t::DATE AS k, count(*) AS n FROM {} GROUP BY 1",
     "hour": "SELECT date_trunc('hour', t) AS k, count(*) AS n FROM {} GROUP BY 1",
     "weekday": "SELECT dayofweek(t) AS k, count(*) AS n FROM {} GROUP BY 1",
-    "filtered days": "SELECT t::DATE AS k, count(*) AS n FROM {} WHERE t BETWEEN '2026-12-03' AND '2026-12-20' GROUP BY 1",
+    "some days": "SELECT t::DATE AS k, count(*) AS n FROM {} WHERE t BETWEEN '2026-12-03' AND '2026-12-20' GROUP BY 1",
     "filter": "SELECT 0 AS k, count(*) AS n FROM {} WHERE t BETWEEN '2026-12-03' AND '2026-12-20'",
 }
 
