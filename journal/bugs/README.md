@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 37 | 28 |
-| Wrong answers | 202 | 84 |
-| Crashes and hangs | 55 | 20 |
-| Security | 22 | 6 |
-| Other broken promises | 130 | 70 |
-| **All** | 446 | 208 |
+| Lost data | 52 | 20 |
+| Wrong answers | 256 | 43 |
+| Crashes and hangs | 61 | 20 |
+| Security | 23 | 6 |
+| Other broken promises | 140 | 67 |
+| **All** | 532 | 156 |
 
 [The README](../../README.md#known-issues) lists the open ones.
 
@@ -34,43 +34,50 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An upload on the page can replace a table without asking](page-upload-replaces-unasked.md) | **open** | new, in `6bb287f8` |
 | [A node deletes a `programs` folder that it did not make](programs-node-deletes-users-folder.md) | fixed | tables 26 |
 | [A node deletes a file in `spills` that it did not make, if its name ends in `.spill`](programs-node-deletes-users-spill-file.md) | fixed | new |
-| [A `DROP` or `CREATE OR REPLACE` that is reported as cancelled or failed takes effect](saved-cancelled-change-takes-effect.md) | **open** | new, in `6bb287f8` |
-| [`COMMIT` drops, renames or replaces a table that another session saved meanwhile](saved-commit-hits-anothers-table.md) | **open** | new, in `6bb287f8` |
-| [`firstlight sql` can say "Created table" and save it nowhere](saved-in-a-private-node.md) | **open** | new, in `6bb287f8` |
-| [A saved table whose index is lost cannot be read, and the error's advice deletes its rows](saved-lost-index-is-fatal.md) | **open** | new, in `6bb287f8` |
+| [A `DROP` or `CREATE OR REPLACE` that is reported as cancelled or failed takes effect](saved-cancelled-change-takes-effect.md) | fixed | new, in `6bb287f8` |
+| [`COMMIT` drops, renames or replaces a table that another session saved meanwhile](saved-commit-hits-anothers-table.md) | fixed | new, in `6bb287f8` |
+| [`firstlight sql` can say "Created table" and save it nowhere](saved-in-a-private-node.md) | fixed | new, in `6bb287f8` |
+| [A saved table whose index is lost cannot be read, and the error's advice deletes its rows](saved-lost-index-is-fatal.md) | fixed | new, in `6bb287f8` |
 | [If etcd is lost, so are views, published windows, and the names and owners of saved tables](saved-names-are-lost-with-etcd.md) | **open** | new, in `6bb287f8` |
-| [A drop or an upload that is repeated, or delivered late, destroys a newer table of its name](saved-repeated-request-hits-a-newer-table.md) | **open** | new, in `6bb287f8` |
-| [Beside a temporary table, `public.NAME` means the wrong table, and `DISCARD TEMP` does nothing](saved-temporary-name-means-another.md) | **open** | new, in `6bb287f8` |
-| [An upload named `*.tmp` replaces its table with an empty one](saved-upload-named-tmp-is-empty.md) | **open** | new, in `6bb287f8` |
+| [A drop or an upload that is repeated, or delivered late, destroys a newer table of its name](saved-repeated-request-hits-a-newer-table.md) | fixed | new, in `6bb287f8` |
+| [Beside a temporary table, `public.NAME` means the wrong table, and `DISCARD TEMP` does nothing](saved-temporary-name-means-another.md) | fixed | new, in `6bb287f8` |
+| [An upload named `*.tmp` replaces its table with an empty one](saved-upload-named-tmp-is-empty.md) | fixed | new, in `6bb287f8` |
+| [One node's wrong clock makes Kafka delete a sink's windows, or refuse them](sinks-messages-have-their-nodes-date.md) | **open** | new |
 | [Once an old copy of the shared store is accepted, a stream's whole table is unreadable](store-accepted-copy-leaves-stream-unreadable.md) | fixed | new |
 | [An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made](store-accepted-copy-loses-its-last-seconds.md) | fixed | new |
 | [An old copy of `--store` under running nodes takes windows, results, saved tables and new streams, which are then lost](store-old-copy-takes-writes.md) | **open** | new, in `6bb287f8` |
 | [A loss of power takes confirmed data on SeaweedFS or HDFS with their default settings](store-that-does-not-sync.md) | **open** | new, in `6bb287f8` |
 | [A node whose clocks both stop can acknowledge a batch for a stream that was dropped and made again](streams-both-clocks-stop.md) | **open** | new, in `6bb287f8` |
 | [A stream's retention deletes records early if most clocks jump ahead](streams-clock-jump-expires-records.md) | fixed | new |
-| [A compacted topic that is cut short and grows again has records skipped in silence](streams-compacted-topic-regrows.md) | **open** | new, in `6bb287f8` |
+| [During a rolling upgrade, two wrong clocks of five keep good records out of windows](streams-clocks-vote-within-a-build.md) | **open** | new |
+| [A compacted topic that is cut short and grows again has records skipped in silence](streams-compacted-topic-regrows.md) | fixed | new, in `6bb287f8` |
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
-| [`stream create --from TIME` skips committed messages while a transaction is open](streams-from-a-time-skips-open-transactions.md) | **open** | new, in `6bb287f8` |
+| [Both nodes of a pair follow one clock that loses time, however far it drifts](streams-drifting-clock-is-followed.md) | **open** | new |
+| [A node of a pair believes its own slow clock, if the store does not tell it the time](streams-earlier-clock-believed-unchecked.md) | **open** | new |
+| [`stream create --from TIME` skips committed messages while a transaction is open](streams-from-a-time-skips-open-transactions.md) | fixed | new, in `6bb287f8` |
+| [After a virtual machine is paused with its clocks, good records are called `future` for up to 10 s](streams-future-after-a-paused-machine.md) | **open** | new |
 | [An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat](streams-heartbeat-lands-in-old-store.md) | fixed | new |
 | [A topic's history that changes from brokers' to producers' timestamps can have good records marked late](streams-history-survey-stops-early.md) | **open** | new, in `6bb287f8` |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
 | [A lone node with a slow date cuts the retention of a query that ends there to an hour](streams-lone-slow-date-cuts-retention.md) | fixed | new |
+| [A longer lateness makes the rest of a load late](streams-longer-lateness-moves-the-front.md) | fixed | new |
 | [A topic that loses the aborted transaction which was all that it held, and grows again, has records skipped in silence](streams-lost-aborted-start-is-skipped.md) | fixed | new |
 | [An existing topic that loses only an aborted transaction and grows again has records skipped in silence](streams-lost-aborted-tail-is-skipped.md) | fixed | new |
 | [If etcd is lost, a stream's records cannot be recovered exactly once](streams-lost-etcd-abandons-records.md) | fixed | streams (by hand) |
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
-| [One misdated record before a pause makes the rest of a load late](streams-misdated-last-record-moves-the-front.md) | **open** | new, in `6bb287f8` |
+| [One misdated record before a pause makes the rest of a load late](streams-misdated-last-record-moves-the-front.md) | fixed | new, in `6bb287f8` |
 | [A node that was frozen while its etcd was lost joins the new cluster, and takes a recovered stream's records](streams-node-of-lost-cluster-joins-the-new.md) | fixed | new |
 | [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
+| [One machine's wrong clock outvotes the right ones, if three nodes run on it](streams-one-clock-votes-for-each-node.md) | **open** | new |
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
-| [`stream recover` lets the retention delete records that an open window needs, or that are not due](streams-recovery-forgets-the-retention.md) | **open** | new, in `6bb287f8` |
-| [A rejected line that is not UTF-8 loses its bytes](streams-rejected-line-loses-bytes.md) | **open** | new, in `6bb287f8` |
+| [`stream recover` lets the retention delete records that an open window needs, or that are not due](streams-recovery-forgets-the-retention.md) | fixed | new, in `6bb287f8` |
+| [A rejected line that is not UTF-8 loses its bytes](streams-rejected-line-loses-bytes.md) | fixed | new, in `6bb287f8` |
 | [A restore of etcd loses records if no heartbeat was recorded after its backup](streams-restore-before-a-heartbeat.md) | fixed | new |
 | [A restore of both stores behind a trim is not refused for a newer stream, an existing topic, or a log that is silent for 5 s](streams-restore-is-not-always-refused.md) | **open** | new, in `6bb287f8` |
 | [An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes](streams-restore-of-both-stores.md) | fixed | new |
 | [A store that goes back by a moment loses records that the log still held](streams-store-a-moment-behind.md) | **open** | new, in `6bb287f8` |
-| [After a stream's own log has lost its end, new batches get 200 and are lost](streams-torn-log-loses-new-batches.md) | **open** | new, in `6bb287f8` |
+| [After a stream's own log has lost its end, new batches get 200 and are lost](streams-torn-log-loses-new-batches.md) | fixed | new, in `6bb287f8` |
 | [An existing topic that is cut short and grows again has records skipped in silence](streams-truncated-topic-regrows.md) | fixed | new |
 | [An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way](streams-two-heartbeats-land-in-old-store.md) | fixed | new |
 | [Two users' equal batches with one key are both acknowledged, and count once](streams-two-users-share-a-key.md) | **open** | new, in `6bb287f8` |
@@ -78,7 +85,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A record's keys that are not columns are acknowledged and thrown away](streams-unknown-keys-are-dropped.md) | fixed | new |
 | [A large stream is unreadable once its stopped cluster is restored from a backup, or moved](streams-unreadable-after-move.md) | fixed | streams 8 |
 | [An upgrade that changes the stored format abandons every stream](streams-upgrade-abandons-records.md) | fixed | streams (by hand) |
-| [A batch that waits for a parser counts as silence, so the rest of a load is late](streams-wait-for-a-parser-is-silence.md) | **open** | new, in `6bb287f8` |
+| [A batch that waits for a parser counts as silence, so the rest of a load is late](streams-wait-for-a-parser-is-silence.md) | fixed | new, in `6bb287f8` |
 | [One wrong date cuts `--retention` to about an hour](streams-wrong-date-cuts-retention.md) | fixed | streams 13b |
 | [A node on an unmounted, empty or old shared store writes records there and trims the log](streams-wrong-shared-store.md) | fixed | streams 4 |
 | [An upload with a malformed record replaces the table of that name](tables-bad-upload-replaces-the-table.md) | fixed | not recorded |
@@ -95,10 +102,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | --- | --- | --- |
 | [On the PostgreSQL port, an alias `public` is still dropped if it is the statement's last word](clients-alias-public-ends-a-statement.md) | fixed | new |
 | [Python stores a NumPy array of no dimensions among the datetimes of a column of objects as a time in 1970](clients-array-among-times.md) | fixed | new |
+| [An escaped item of an array loses its last space, or becomes NULL](clients-array-escapes-are-forgotten.md) | **open** | new |
 | [After a second signal, `stream send` can store a batch beyond the position that it prints, so `--resume` doubles it](clients-batch-sent-after-position.md) | fixed | new |
 | [A job that someone else cancels passes for a success, with an estimate for its answer](clients-cancel-as-success.md) | fixed | tables 6, clients 8 |
-| [The catalog lists a view's or a folder's old column types, so pandas and Ibis cut off fractions](clients-catalog-has-old-types.md) | **open** | new, in `6bb287f8` |
-| [`--format csv` marks local times as UTC](clients-csv-marks-local-times-as-utc.md) | **open** | new, in `6bb287f8` |
+| [The catalog lists a view's or a folder's old column types, so pandas and Ibis cut off fractions](clients-catalog-has-old-types.md) | fixed | new, in `6bb287f8` |
+| [`--format csv` marks local times as UTC](clients-csv-marks-local-times-as-utc.md) | fixed | new, in `6bb287f8` |
+| [A cursor gives the rows of its first fetch, so its own session's later statements change them](clients-cursor-sees-later-statements.md) | **open** | new |
 | [Behind a proxy that speaks HTTP/1.0, Python takes the first rows of a large answer for all of it if the node stops](clients-cut-result-behind-a-proxy.md) | fixed | new |
 | [Python takes a cut result for a whole one if its last values look like the end of the stream](clients-cut-result-ends-like-a-whole-one.md) | fixed | new |
 | [On the PostgreSQL port, `date_diff` drops the offset of a parameter beside an instant](clients-date-diff-drops-a-parameters-offset.md) | fixed | new |
@@ -112,8 +121,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The PostgreSQL port accepts any isolation level, and gives no snapshot](clients-isolation-is-not-given.md) | **open** | new, in `6bb287f8` |
 | [A batch that is retried after its key's hour counts twice](clients-key-expired.md) | fixed | clients (by reading) |
 | [Python stores a masked NumPy array of no dimensions among the datetimes of a column of objects as a time in 1970](clients-masked-array-among-times.md) | fixed | new |
-| [Python alters the mixed values of a categorical column](clients-mixed-categories-are-altered.md) | **open** | new, in `6bb287f8` |
+| [Python alters the mixed values of a categorical column](clients-mixed-categories-are-altered.md) | fixed | new, in `6bb287f8` |
 | [Large integers inside lists and structs are rounded in pandas, and saved as strings by the page](clients-nested-integers.md) | fixed | clients 14, clients 19 |
+| [CSV marks local times as UTC inside structs and maps, and in the web page's download](clients-nested-local-times-are-marked-utc.md) | **open** | new |
 | [Different maps are sent as the same text, and a struct can lose a field on its way to a client](clients-nested-values-merged.md) | fixed | new |
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |
@@ -138,11 +148,11 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [On the PostgreSQL port, a parameter loses its offset if it is compared with a mix of dates and instants](clients-untyped-instant-loses-its-offset.md) | fixed | new |
 | [On the PostgreSQL port, a timestamp parameter inside `coalesce` or `CASE` is moved by its offset, if it meets a stream or a text file](clients-untyped-time-is-moved.md) | fixed | new |
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
-| [`--until-error` stops while a `HAVING` on a sum of mostly zeros hides large groups](estimates-having-on-zeros-hides-groups.md) | **open** | new, in `6bb287f8` |
-| [`--until-error` stops a top-k on the wrong rows if its ranking is not selected](estimates-hidden-ranking-stops-early.md) | **open** | new, in `6bb287f8` |
-| [Without a sample, an hour is called exact while an unread block holds some of it](estimates-hour-is-exact-too-soon.md) | **open** | new, in `6bb287f8` |
+| [`--until-error` stops while a `HAVING` on a sum of mostly zeros hides large groups](estimates-having-on-zeros-hides-groups.md) | fixed | new, in `6bb287f8` |
+| [`--until-error` stops a top-k on the wrong rows if its ranking is not selected](estimates-hidden-ranking-stops-early.md) | fixed | new, in `6bb287f8` |
+| [Without a sample, an hour is called exact while an unread block holds some of it](estimates-hour-is-exact-too-soon.md) | fixed | new, in `6bb287f8` |
 | [With `--sample-by`, `unseen` was too small for a key that recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) | fixed | new |
-| [A large id in a file that is not yet sampled is left out of estimates by ids](estimates-large-id-in-a-new-file.md) | **open** | new, in `6bb287f8` |
+| [A large id in a file that is not yet sampled is left out of estimates by ids](estimates-large-id-in-a-new-file.md) | fixed | new, in `6bb287f8` |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
 | [`--until-error` stops with the wrong groups under `ORDER BY row_number() OVER () LIMIT` of a sorted subquery](estimates-limit-by-a-bare-row-number.md) | fixed | new |
 | [An early value mixed scaled and unscaled inputs, and could pass for a usable estimate](estimates-mixed-scales.md) | fixed | new |
@@ -157,15 +167,17 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A remainder or a sine of an estimate has an interval that means nothing](estimates-remainder-has-a-false-interval.md) | fixed | new |
 | [The remainder of a median still has an interval that means nothing](estimates-remainder-of-a-median.md) | fixed | new |
 | [From blocks, a key of time that is true of NULL or of a short span gets narrow intervals that are far off](estimates-rows-outside-their-time-stratum.md) | fixed | new |
-| [Without a sample, estimates by day ignore rows with no date, and stop without their group](estimates-strata-ignore-null-dates.md) | **open** | new, in `6bb287f8` |
-| [A union's estimate counts a later branch's renamed files twice, and stops](estimates-union-counts-renamed-files.md) | **open** | new, in `6bb287f8` |
+| [Without a sample, estimates by day ignore rows with no date, and stop without their group](estimates-strata-ignore-null-dates.md) | fixed | new, in `6bb287f8` |
+| [A union's estimate counts a later branch's renamed files twice, and stops](estimates-union-counts-renamed-files.md) | fixed | new, in `6bb287f8` |
 | [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
 | [Intervals from a sample were narrow and wrong where a few rare rows or one key decide the answer](estimates-unread-rows.md) | fixed | samples 2, samples 5, samples 7 |
 | [With `--sample-by`, counts of the rows read so far were shown as estimates](estimates-unscaled-keys.md) | fixed | samples 8 |
-| [A weighted sum of groups stops at half its value, with a narrow interval](estimates-weighted-groups-omit-the-unseen.md) | **open** | new, in `6bb287f8` |
-| [Outer joins count some rows twice and drop others if a node dies while the table's sample is out of reach](jobs-rerun-places-rows-by-position.md) | **open** | new, in `6bb287f8` |
-| [A job that starts again after an upgrade gets another `now()`](jobs-restart-has-another-now.md) | **open** | new, in `6bb287f8` |
+| [A weighted sum of groups stops at half its value, with a narrow interval](estimates-weighted-groups-omit-the-unseen.md) | fixed | new, in `6bb287f8` |
+| [Outer joins count some rows twice and drop others if a node dies while the table's sample is out of reach](jobs-rerun-places-rows-by-position.md) | fixed | new, in `6bb287f8` |
+| [A job that starts again after an upgrade gets another `now()`](jobs-restart-has-another-now.md) | fixed | new, in `6bb287f8` |
 | [A job that starts again after an upgrade can read another table of the same name](jobs-restart-reads-another-table.md) | fixed | new |
+| [A program that starts again after an upgrade reads whichever table now has its table's name](jobs-restarted-program-reads-another-table.md) | fixed | new |
+| [A long `CREATE VIEW` that starts again after an upgrade saves a view without the middle of its text](jobs-restarted-view-is-abridged.md) | fixed | new |
 | [A root with both a Delta and an Iceberg log is read by Delta's, even if that was abandoned](lakes-abandoned-delta-log-wins.md) | **open** | new, in `6bb287f8` |
 | [An Iceberg column gets the values of another whose name differs only in case](lakes-column-matched-in-any-case.md) | **open** | new, in `6bb287f8` |
 | [An Iceberg partition column with a name such as `depot-id` is read as NULL, and deletes cross its partitions](lakes-partition-field-is-found-by-name.md) | **open** | new, in `6bb287f8` |
@@ -186,24 +198,25 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A command of a pipeline that is killed cuts an exact answer short, unless it is the last](programs-killed-pipeline-member.md) | fixed | new |
 | [A counter is lost if standard error passes through a filter](programs-late-counter-lost.md) | fixed | new |
 | [What a command's child writes after the command exits is lost](programs-late-output-lost.md) | fixed | tables 15 |
-| [A program's exact answer lacks records if a running node's folder is lost](programs-lost-folder-drops-records.md) | **open** | new, in `6bb287f8` |
+| [A program's exact answer lacks records if a running node's folder is lost](programs-lost-folder-drops-records.md) | fixed | new, in `6bb287f8` |
 | [`--output` writes the result of `from_unixtime` to Parquet as an integer](programs-output-seconds-as-integers.md) | fixed | new |
 | [`--output` writes NULL for infinity, NaN and the empty string](programs-output-writes-null.md) | fixed | tables 16 |
 | [Python's `files=` keeps only the last of the files that have one name](programs-python-files-of-one-name.md) | fixed | new |
 | [Python jobs turn decimals and NumPy numbers into strings](programs-python-numbers-become-text.md) | fixed | tables 5 |
+| [A node that wakes writes `_SUCCESS` into an output in S3 that its user has taken away](programs-woken-node-marks-an-empty-output.md) | **open** | new |
 | [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
-| [A job is `finished` before its table is saved, and stays so if it never is](saved-job-finishes-before-its-change.md) | **open** | new, in `6bb287f8` |
-| [After a move, a saved table that lacks a file is answered without it](saved-moved-table-lacks-a-file.md) | **open** | new, in `6bb287f8` |
-| [A flipped bit in a saved table or an upload gives another exact answer](saved-tables-have-no-checksums.md) | **open** | new, in `6bb287f8` |
+| [A job is `finished` before its table is saved, and stays so if it never is](saved-job-finishes-before-its-change.md) | fixed | new, in `6bb287f8` |
+| [After a move, a saved table that lacks a file is answered without it](saved-moved-table-lacks-a-file.md) | fixed | new, in `6bb287f8` |
+| [A flipped bit in a saved table or an upload gives another exact answer](saved-tables-have-no-checksums.md) | fixed | new, in `6bb287f8` |
 | [A sink can commit a window to Kafka twice, if its node dies just after a commit and Kafka later forgets the offset](sinks-forgotten-offset-repeats-a-window.md) | **open** | new, in `6bb287f8` |
 | [In an expression in `ORDER BY`, an alias hides the column of the same name](sql-alias-hides-column.md) | fixed | sql 13 |
 | [An alias hides a column in `ORDER BY` if a subquery has an aggregate](sql-alias-wins-beside-a-subquery.md) | fixed | new |
 | [Arithmetic on a Parquet timestamp in milliseconds is cut to milliseconds](sql-arithmetic-cut-to-milliseconds.md) | fixed | new |
 | [`array_remove` and `array_replace` change only the first match](sql-array-remove-differs.md) | **open** | new, in `6bb287f8` |
-| [In a query's time zone, a function reads a bare text argument as UTC](sql-bare-text-argument-is-utc.md) | **open** | new, in `6bb287f8` |
+| [In a query's time zone, a function reads a bare text argument as UTC](sql-bare-text-argument-is-utc.md) | fixed | new, in `6bb287f8` |
 | [A cast to `BOOLEAN`, or a `TRY_CAST`, in a filter selects the wrong rows](sql-casts-in-filters.md) | fixed | sql 17 |
-| [A continued table rounds its stream's numbers, or drops a struct's member that differs in case](sql-continued-table-loses-values.md) | **open** | new, in `6bb287f8` |
-| [`to_timestamp`, `to_date` and `from_unixtime` mix UTC with local times](sql-conversions-mix-utc-and-local.md) | **open** | new, in `6bb287f8` |
+| [A continued table rounds its stream's numbers, or drops a struct's member that differs in case](sql-continued-table-loses-values.md) | fixed | new, in `6bb287f8` |
+| [`to_timestamp`, `to_date` and `from_unixtime` mix UTC with local times](sql-conversions-mix-utc-and-local.md) | fixed | new, in `6bb287f8` |
 | [Some correlated subqueries lose a `HAVING`, a `DISTINCT` or the row of an empty total, or repeat outer rows](sql-correlated-forms.md) | fixed | sql 8 |
 | [A correlated subquery that has a join confuses columns of one name](sql-correlated-names.md) | fixed | sql 2 |
 | [`date_diff` of a `DATE` and a text literal keeps the literal's time of day](sql-date-diff-text-beside-a-date.md) | fixed | new |
@@ -213,14 +226,15 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [After a grouped subquery is joined and grouped again, a later `DISTINCT`, join, or key of `GROUP BY` or `ORDER BY` is dropped](sql-false-unique-keys.md) | fixed | new |
 | [A filter above a grand total leaves a row of zeros](sql-filter-below-total.md) | fixed | sql 3 |
 | [A filter on a `UNION ALL` of three branches may test another column than the one that a branch selects](sql-filter-on-union-reads-another-column.md) | fixed | new |
-| [A `RANGE` frame of months has the wrong rows at a month's end](sql-frame-of-months.md) | **open** | new, in `6bb287f8` |
-| [A `RANGE` frame that ends past its type's limit takes in the rows with NULL keys](sql-frame-past-its-type.md) | **open** | new, in `6bb287f8` |
+| [In a query's zone, a `RANGE` frame over instants counts UTC's months](sql-frame-counts-months-in-utc.md) | fixed | new |
+| [A `RANGE` frame of months has the wrong rows at a month's end](sql-frame-of-months.md) | fixed | new, in `6bb287f8` |
+| [A `RANGE` frame that ends past its type's limit takes in the rows with NULL keys](sql-frame-past-its-type.md) | fixed | new, in `6bb287f8` |
 | [Some functions give a wrong value, such as `extract(minute FROM a - b)`](sql-function-values.md) | fixed | sql 14 |
 | [`sqrt` of a `FLOAT` has seven digits, `trunc` of a `BIGINT` sixteen, and lengths of lists cannot be subtracted](sql-functions-in-narrow-types.md) | fixed | new |
 | [`trim`, `lower`, `\w`, `string_to_array` and `sha256` give other values than DuckDB's](sql-functions-of-text-differ.md) | fixed | new |
 | [`round` and `trunc` of the greatest double to negative digits can give 0](sql-greatest-double-cut-to-zero.md) | fixed | new |
 | [A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery](sql-group-by-all-beside-a-subquery.md) | fixed | new |
-| [Grouping sets of over 64 keys merge groups](sql-grouping-sets-overflow.md) | **open** | new, in `6bb287f8` |
+| [Grouping sets of over 64 keys merge groups](sql-grouping-sets-overflow.md) | fixed | new, in `6bb287f8` |
 | [`ifnull` of a `UBIGINT` and a signed integer is a `FLOAT`](sql-ifnull-is-a-float.md) | fixed | new |
 | [`'1 hour 30'::interval` is 30 months longer than an hour, and so is such a parameter with a cast](sql-interval-cast-ends-in-months.md) | fixed | new |
 | [A condition that tells `-0.0` from `0.0` is applied to both sides of a join on floats](sql-join-copies-sign-of-zero.md) | fixed | new |
@@ -233,6 +247,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery's struct is read as an outer table of its name, if another subquery reads that table past a column of that name](sql-member-is-read-as-an-outer-column.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
+| [Text inside a row, a list or a struct is rounded for a comparison](sql-nested-text-is-rounded.md) | fixed | new |
 | [Rare values of `UNPIVOT`, `TRY_CAST` of JSON, `try_strptime` and `date_diff` differ from DuckDB's](sql-new-forms-differ-rarely.md) | fixed | new |
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
 | [`AT TIME ZONE` shifts `now()` and `to_timestamp(n)` the wrong way](sql-now-is-a-local-time.md) | fixed | new |
@@ -246,16 +261,16 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [On the PostgreSQL port, a parameter beside a date plus an interval loses its time of day](sql-parameter-loses-its-time-of-day.md) | fixed | new |
 | [On the PostgreSQL port, a parameter of `03:00:00 PM` is 3 a.m., and `12-01-2026` is in the year 12](sql-parameter-tail-dropped.md) | fixed | new |
 | [A parameter in a `UNION` or beside `sqrt`, a cast beside a catalog function, `a < b BETWEEN` and a constant `GROUP BY ALL` give other values](sql-parameters-and-rare-forms-differ.md) | **open** | new, in `6bb287f8` |
-| [A `%` pattern in `to_timestamp` or `--date-format` drops or misreads a part of the time](sql-pattern-drops-part-of-a-time.md) | **open** | new, in `6bb287f8` |
+| [A `%` pattern in `to_timestamp` or `--date-format` drops or misreads a part of the time](sql-pattern-drops-part-of-a-time.md) | fixed | new, in `6bb287f8` |
 | [A percentile of a `HUGEINT` is rounded and printed as a decimal, where DuckDB has a double](sql-percentile-of-a-hugeint-is-a-decimal.md) | fixed | new |
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
-| [`range` of dates loses its last step](sql-range-loses-its-last-step.md) | **open** | new, in `6bb287f8` |
+| [`range` of dates loses its last step](sql-range-loses-its-last-step.md) | fixed | new, in `6bb287f8` |
 | [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
 | [A backward `list_slice` whose step is not a plain number, and rare spellings of an interval, differ from DuckDB's](sql-rare-values-differ.md) | fixed | new |
-| [A backslash in a regular expression matches other rows](sql-regex-backslash-becomes-an-escape.md) | **open** | new, in `6bb287f8` |
-| [A second use of a query turns the `RANGE` frame of `first_value` into `ROWS`](sql-repeated-frame-loses-its-peers.md) | **open** | new, in `6bb287f8` |
-| [A subquery's `ORDER BY` is lost below a window or `unnest`, so a "top 3" has other rows](sql-repeated-query-loses-its-order.md) | **open** | new, in `6bb287f8` |
+| [A backslash in a regular expression matches other rows](sql-regex-backslash-becomes-an-escape.md) | fixed | new, in `6bb287f8` |
+| [A second use of a query turns the `RANGE` frame of `first_value` into `ROWS`](sql-repeated-frame-loses-its-peers.md) | fixed | new, in `6bb287f8` |
+| [A subquery's `ORDER BY` is lost below a window or `unnest`, so a "top 3" has other rows](sql-repeated-query-loses-its-order.md) | fixed | new, in `6bb287f8` |
 | [In some rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's](sql-set-operation-is-not-always-widened.md) | fixed | new |
 | [`INTERSECT` and `EXCEPT` keep the left side's type, so a value's text can be wrong, and a row can come twice](sql-set-operation-keeps-left-type.md) | fixed | new |
 | [`least` of a negative zero, a union of `FLOAT` and a decimal, two uses of `HUGEINT`, and two spellings of an interval give other values than DuckDB](sql-signed-zero-unions-and-hugeints.md) | **open** | new, in `6bb287f8` |
@@ -264,7 +279,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A correlated subquery in a join's `ON` reads the wrong table, or is refused](sql-subquery-in-join-condition.md) | fixed | new |
 | [A subquery's `ORDER BY` is dropped, so that a wrapped top three is the bottom three](sql-subquery-order-dropped.md) | fixed | sql 5 |
 | [A subquery with no alias hides an outer mention of its table, so a correlation is lost](sql-subquery-without-alias-hides-an-outer-table.md) | fixed | new |
-| [Text that is compared with a decimal is rounded to that decimal's digits](sql-text-is-rounded-beside-a-decimal.md) | **open** | new, in `6bb287f8` |
+| [Text that is compared with a decimal is rounded to that decimal's digits](sql-text-is-rounded-beside-a-decimal.md) | fixed | new, in `6bb287f8` |
 | [`time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal](sql-time-bucket-origin.md) | fixed | sql 11 |
 | [A timestamp cast to text had a `T`, and so compared wrongly with other text](sql-timestamp-as-text-has-a-t.md) | fixed | new |
 | [`trunc` of a float to negative digits is wrong: `trunc(1e11, -11)` is 0](sql-trunc-to-negative-digits.md) | fixed | new |
@@ -272,13 +287,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [On the PostgreSQL port, a parameter of no stated type can be rounded to the scale of a decimal beside it](sql-untyped-parameter-rounded.md) | fixed | new |
 | [`SELECT *` puts the column of a `USING` join in a place that depends on the names of the tables](sql-using-column-moves.md) | fixed | sql 10 |
 | [Over a window, a percentile is right to only six digits, and a mean of decimals is summed in floats](sql-window-aggregates-inexact.md) | fixed | new |
-| [A window function in a `WITH` query or below a correlated subquery has other values at each use, so rows are lost](sql-window-differs-at-each-use.md) | **open** | new, in `6bb287f8` |
+| [A window function in a `WITH` query or below a correlated subquery has other values at each use, so rows are lost](sql-window-differs-at-each-use.md) | fixed | new, in `6bb287f8` |
 | [`nth_value(x, -1)` counts from the frame's end, and `regr_avgx` of an infinity is NaN](sql-window-functions-at-their-edges.md) | fixed | new |
 | [Zeros and NaNs inside lists compare by their bits, and -0.0 loses its sign](sql-zeros-and-nans.md) | fixed | sql 18 |
-| [In any time zone but UTC, the stream's half of a continued table is moved by the zone's offset](sql-zone-moves-a-continued-table.md) | **open** | new, in `6bb287f8` |
+| [In any time zone but UTC, the stream's half of a continued table is moved by the zone's offset](sql-zone-moves-a-continued-table.md) | fixed | new, in `6bb287f8` |
 | [A `stat` that fails in a shared folder can give a reader another version of a window, or fail a query](store-failed-stat-passes-for-a-lost-object.md) | fixed | new |
-| [Good Avro messages are rejected if an enum has more symbols than their batch has bytes](streams-avro-enum-is-too-long.md) | **open** | new, in `6bb287f8` |
-| [An Avro time that is out of range is stored as an error message](streams-avro-time-becomes-an-error-text.md) | **open** | new, in `6bb287f8` |
+| [Good Avro messages are rejected if an enum has more symbols than their batch has bytes](streams-avro-enum-is-too-long.md) | fixed | new, in `6bb287f8` |
+| [An Avro time that is out of range is stored as an error message](streams-avro-time-becomes-an-error-text.md) | fixed | new, in `6bb287f8` |
 | [A stream that is created at a node with a fast clock goes on trusting its topic's producers](streams-created-by-a-wrong-clock.md) | fixed | new |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
 | [On an existing topic, a deposed Kafka leader is believed if a follower is cut off with it](streams-deposed-leader-with-follower.md) | fixed | new |
@@ -299,17 +314,17 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A pause of 8 s in a load of old records makes the rest of them late](streams-pause-makes-a-load-late.md) | fixed | new |
 | [A stream of format 4 that is recovered before its migration is never sealed, so damage to its files goes unseen](streams-recovered-before-sealing.md) | **open** | new, in `6bb287f8` |
 | [The 30 s of refusals after a long freeze make the rest of a load of old records late](streams-refusals-after-freeze-taken-for-silence.md) | fixed | new |
-| [A send that is repeated after `--add-columns` counts twice, or gets 409](streams-resend-after-new-columns.md) | **open** | new, in `6bb287f8` |
+| [A send that is repeated after `--add-columns` counts twice, or gets 409](streams-resend-after-new-columns.md) | fixed | new, in `6bb287f8` |
 | [A resent batch counts twice if a stopped stream's log lost it after it was salvaged](streams-salvaged-key-is-forgotten.md) | fixed | new |
 | [One broker with a slow clock makes good records of an existing topic `future`](streams-slow-broker-makes-records-future.md) | fixed | new |
 | [A batch that takes longer than `--idle` to arrive makes the rest of a load of old records late](streams-slow-upload-taken-for-silence.md) | fixed | new |
 | [A table that is added while a stream or a query of its name is being made hides it](streams-table-races-for-the-name.md) | fixed | new |
 | [An embedded log that can be read but not written makes the rest of a load of old records late](streams-unwritable-log-taken-for-silence.md) | fixed | new |
-| [Adding a table again takes in half of a text file that is being written](tables-adding-again-takes-half-a-file.md) | **open** | new, in `6bb287f8` |
+| [Adding a table again takes in half of a text file that is being written](tables-adding-again-takes-half-a-file.md) | fixed | new, in `6bb287f8` |
 | [Amounts and times that are read as text are ordered by their letters, often with no warning](tables-amounts-are-ordered-as-text.md) | **open** | new, in `6bb287f8` |
 | [Half a line of another user's open text file counts as a record](tables-anothers-open-file-is-whole.md) | **open** | new, in `6bb287f8` |
-| [`chmod`, a hard link or a rename makes a recognised compaction count twice](tables-chmod-undoes-a-compaction.md) | **open** | new, in `6bb287f8` |
-| [A compaction of an earlier compaction's output drops rows, or counts them twice](tables-compaction-of-an-output.md) | **open** | new, in `6bb287f8` |
+| [`chmod`, a hard link or a rename makes a recognised compaction count twice](tables-chmod-undoes-a-compaction.md) | fixed | new, in `6bb287f8` |
+| [A compaction of an earlier compaction's output drops rows, or counts them twice](tables-compaction-of-an-output.md) | fixed | new, in `6bb287f8` |
 | [CSV with CR line endings counts no rows, or hangs `table add`](tables-csv-cr-line-endings.md) | fixed | tables 14 |
 | [Among several CSV files, one's first record is taken for a header, and the rest of that file is hidden](tables-csv-header-guessed-per-file.md) | fixed | tables 3 |
 | [Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one](tables-csv-lone-first-line.md) | fixed | tables 3 |
@@ -320,7 +335,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Under a declared schema, a CSV file's columns are swapped, or one is taken for another](tables-declared-position-against-headers.md) | fixed | new |
 | [A declared schema gives a column another value](tables-declared-schema-changes-values.md) | fixed | tables 20 |
 | [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
-| [Adding a table again by a path with `..` drops its options and its stream](tables-dotted-path-drops-options.md) | **open** | new, in `6bb287f8` |
+| [Adding a table again by a path with `..` drops its options and its stream](tables-dotted-path-drops-options.md) | fixed | new, in `6bb287f8` |
 | [A CSV header such as `depot,2025,2026` counts as a record, with a warning](tables-doubtful-header-counts.md) | **open** | new, in `6bb287f8` |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
 | [A glob reads an Iceberg table's files as plain Parquet, deleted rows and all](tables-glob-steps-around-a-log.md) | fixed | new |
@@ -331,19 +346,20 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An Iceberg table's data folder is read as plain Parquet if its log is elsewhere, though its files say that they are Iceberg's](tables-iceberg-data-path.md) | fixed | new |
 | [A link to a folder of the same table counts it twice](tables-link-counted-twice.md) | fixed | tables 18 |
 | [A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's](tables-log-kept-elsewhere.md) | no bug | new |
-| [A compaction counts twice if its writer shortens the bounds of text otherwise](tables-loose-bounds-hide-a-compaction.md) | **open** | new, in `6bb287f8` |
-| [A new file that is moved inside its table during a listing is missed](tables-moved-new-file-is-missed.md) | **open** | new, in `6bb287f8` |
+| [A compaction counts twice if its writer shortens the bounds of text otherwise](tables-loose-bounds-hide-a-compaction.md) | fixed | new, in `6bb287f8` |
+| [A new file that is moved inside its table during a listing is missed](tables-moved-new-file-is-missed.md) | fixed | new, in `6bb287f8` |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
 | [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
 | [A UUID inside a struct or a list, an `ENUM`, and a categorical duration are read from Parquet as bytes or integers](tables-nested-uuid-and-enum.md) | fixed | new |
 | [An exact answer leaves out files that arrived after `table add`, and does not say so](tables-new-files-unmentioned.md) | fixed | tables 19 |
-| [A file with new rows can be left out as a compaction](tables-new-rows-pass-for-a-compaction.md) | **open** | new, in `6bb287f8` |
+| [A file with new rows can be left out as a compaction](tables-new-rows-pass-for-a-compaction.md) | fixed | new, in `6bb287f8` |
 | [One value overrules `--date-format`, or moves a column's other times](tables-one-value-overrules-a-column.md) | **open** | new, in `6bb287f8` |
 | [Partition values that are not UTF-8 are merged into one](tables-partition-bytes-merged.md) | fixed | new |
 | [A pipe is read as an empty file](tables-pipe-read-as-empty.md) | fixed | tables 13 |
-| [A JSONL file that is written again in place can be left out with no warning](tables-rewritten-jsonl-is-dropped.md) | **open** | new, in `6bb287f8` |
+| [A JSONL file that is written again in place can be left out with no warning](tables-rewritten-jsonl-is-dropped.md) | fixed | new, in `6bb287f8` |
 | [A CSV row of only NULLs is dropped, even from Firstlight's own `--output`](tables-row-of-nulls-is-dropped.md) | **open** | new, in `6bb287f8` |
 | [If a file has the columns `id` and `ID`, a query of `"ID"` silently reads `id`](tables-second-spelling-reads-the-first.md) | fixed | new |
+| [With a clock that is two seconds out, an exact answer holds part of a file that is still growing](tables-skewed-clock-takes-a-growing-file.md) | **open** | new |
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
 | [A space after each comma of a CSV file stays in the text, and so do the quotes after it](tables-space-after-commas-stays.md) | **open** | new, in `6bb287f8` |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
@@ -351,18 +367,21 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Dates such as `30/12/2026`, numbers beside an `NA` or with a decimal comma, and nested JSON are silently text](tables-text-values-compared-as-text.md) | fixed | new |
 | [A CSV file's `Total` line doubles a sum, with a warning](tables-total-line-counts.md) | **open** | new, in `6bb287f8` |
 | [Wrong Parquet bounds from a writer that is not known to be bad give a wrong exact answer](tables-unknown-writers-bounds-are-believed.md) | **open** | new, in `6bb287f8` |
-| [Adding a table again while the store refuses its index forgets a compaction](tables-unreachable-index-forgets-compactions.md) | **open** | new, in `6bb287f8` |
+| [A zone that `%Z` cannot resolve makes a column of times text, with no warning](tables-unknown-zone-makes-times-text.md) | **open** | new |
+| [Adding a table again while the store refuses its index forgets a compaction](tables-unreachable-index-forgets-compactions.md) | fixed | new, in `6bb287f8` |
 | [Rows count twice during a folder's compaction that changes a value, copies one file, is under way at `table add`, or is in a large partition](tables-unrecognised-compactions.md) | **open** | new, in `6bb287f8` |
 | [`--until-error` ends with an estimate of files that were replaced](tables-until-error-replaced-files.md) | fixed | tables 10 |
 | [Values and JSON keys that inference did not see are altered or dropped](tables-values-beyond-inference.md) | fixed | tables 7 |
 | [In a text table of over 256 MiB, numbers, dates and zones that the survey missed are misread in silence](tables-values-beyond-the-survey.md) | **open** | new, in `6bb287f8` |
 | [Wrong statistics in a Parquet footer give a wrong exact answer](tables-wrong-parquet-bounds.md) | fixed | new |
-| [One Parquet file with zoned times moves the hours and days of a table's other files](tables-zoned-file-moves-the-others.md) | **open** | new, in `6bb287f8` |
+| [A query's zone moves the times of Parquet files that are not of their column's kind](tables-zone-moves-the-other-kind-of-file.md) | fixed | new |
+| [One Parquet file with zoned times moves the hours and days of a table's other files](tables-zoned-file-moves-the-others.md) | fixed | new, in `6bb287f8` |
 | [`AT TIME ZONE` shifts the wrong way on a CSV or JSON column whose times end in `Z` or an offset](tables-zoned-text-is-a-local-time.md) | fixed | new |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
-| [A continuous query starts on a joined table that lacks a file, and shows none of its warnings](windows-drop-their-tables-warnings.md) | **open** | new, in `6bb287f8` |
-| [A window that fits a node alone is published as an error because of another job's memory](windows-fail-for-anothers-memory.md) | **open** | new, in `6bb287f8` |
+| [A continuous query starts on a joined table that lacks a file, and shows none of its warnings](windows-drop-their-tables-warnings.md) | fixed | new, in `6bb287f8` |
+| [A window that fits a node alone is published as an error because of another job's memory](windows-fail-for-anothers-memory.md) | fixed | new, in `6bb287f8` |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
+| [After `stream resume`, windows can lack a record that the stream's table has as on time](windows-lack-a-salvaged-record.md) | **open** | new, in `6bb287f8` |
 | [`lag` or a running sum over `window_start` is accepted in a continuous query, and gives nonsense](windows-lag-sees-one-window.md) | fixed | new |
 | [A backfill is late if its very first batch is mostly dated now, and a pause follows it](windows-lone-misdated-first-batch.md) | fixed | new |
 | [In a stream of one partition, a misdated first batch makes the rest of a backfill late](windows-misdated-first-batch-of-one-partition.md) | fixed | new |
@@ -370,12 +389,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One misdated record makes the rest of a backfill late](windows-misdated-record-moves-watermark.md) | fixed | windows 3 |
 | [After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read](windows-numbers-repeat-after-recovery.md) | fixed | new |
 | [After a restore with an accepted loss, windows' numbers are used again, and a Kafka sink skips new windows](windows-numbers-reused-after-a-restore.md) | **open** | new, in `6bb287f8` |
+| [`stream recover` accepts a folder that lacks `window-numbers/`, and windows' numbers are then used twice](windows-recovery-without-their-numbers.md) | **open** | new |
 | [A restore of etcd that loses under a second can publish a window again with other rows](windows-reissued-after-restore.md) | fixed | streams 14 |
-| [An alert that is submitted again after an early halt publishes windows of the year -262143 for ever](windows-resumed-alert-starts-at-the-least-time.md) | **open** | new, in `6bb287f8` |
-| [A running total or `lag` can silently see only its own window](windows-running-total-sees-one-window.md) | **open** | new, in `6bb287f8` |
-| [A short outage of a service that a program calls for only some records gives a window a final error](windows-short-outage-is-final.md) | **open** | new, in `6bb287f8` |
+| [An alert that is submitted again after an early halt publishes windows of the year -262143 for ever](windows-resumed-alert-starts-at-the-least-time.md) | fixed | new, in `6bb287f8` |
+| [A running total or `lag` can silently see only its own window](windows-running-total-sees-one-window.md) | fixed | new, in `6bb287f8` |
+| [A short outage of a service that a program calls for only some records gives a window a final error](windows-short-outage-is-final.md) | fixed | new, in `6bb287f8` |
 | [`--since 1h` skips windows if the node that takes the submit has a fast clock](windows-since-by-a-wrong-clock.md) | fixed | new |
-| [An alert with `--since` leaves out the empty windows at its start](windows-since-skips-first-empty-windows.md) | **open** | new, in `6bb287f8` |
+| [An alert with `--since` leaves out the empty windows at its start](windows-since-skips-first-empty-windows.md) | fixed | new, in `6bb287f8` |
 | [A running continuous query keeps an earlier release's wrong meaning, and its status does not say so](windows-stored-query-keeps-a-wrong-meaning.md) | **open** | new, in `6bb287f8` |
 | [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
 | [A `TUMBLE` or `HOP` in a `WITH` query that nothing reads gives a continuous query the wrong windows, or the wrong stream](windows-unused-call-sets-the-windows.md) | fixed | new |
@@ -396,8 +416,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An overloaded etcd can stall a large cluster until it is restarted](cluster-overloaded-etcd-stays-so.md) | **open** | new, in `6bb287f8` |
 | [Builds whose table was out of reach kept other tables from getting their samples](estimates-stalled-builds.md) | fixed | samples (by reading) |
 | [A sample of wide rows made a query run out of memory](estimates-wide-rows.md) | fixed | samples 6 |
-| [A rush of queries on a cold table in S3 deadlocks a node until it is restarted](hangs-cold-rush-fills-the-blocking-pool.md) | **open** | new, in `6bb287f8` |
-| [A join with two small tables can deadlock on an idle node](hangs-nested-helpers-wait-for-a-permit.md) | **open** | new, in `6bb287f8` |
+| [A rush of queries on a cold table in S3 deadlocks a node until it is restarted](hangs-cold-rush-fills-the-blocking-pool.md) | fixed | new, in `6bb287f8` |
+| [A join with two small tables can deadlock on an idle node](hangs-nested-helpers-wait-for-a-permit.md) | fixed | new, in `6bb287f8` |
+| [A job waits for as long as its coordinator can renew its lease, but cannot commit](jobs-coordinator-that-cannot-commit-stays.md) | **open** | new |
+| [A job with a large result waits for as long as its coordinator alone cannot reach the shared store](jobs-cut-off-coordinator-keeps-its-last-write.md) | **open** | new |
 | [Several greedy queries at once can take a node past twice its budget](jobs-failed-query-keeps-its-memory.md) | fixed | new |
 | [A job that must map a very large block again may never finish](jobs-huge-block-is-never-recomputed.md) | fixed | suite 1 |
 | [A job whose state etcd refuses hangs, and cannot be cancelled](jobs-job-state-too-large.md) | fixed | protocol 5 |
@@ -414,9 +436,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A failed read of a slow store moves its node's reducers, which loads the store more](jobs-slow-store-feeds-on-itself.md) | **open** | new, in `6bb287f8` |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
-| [An idle PostgreSQL session keeps a finished job's memory, and other queries wait an hour for it](memory-ended-job-keeps-its-program.md) | **open** | new, in `6bb287f8` |
-| [Two jobs can wait an hour for each other's memory on two nodes, after a takeover](memory-jobs-wait-in-a-circle.md) | **open** | new, in `6bb287f8` |
-| [One job's partial results take its coordinator to six times `--memory`, and kill node after node](memory-partial-results-kill-coordinators.md) | **open** | new, in `6bb287f8` |
+| [An idle PostgreSQL session keeps a finished job's memory, and other queries wait an hour for it](memory-ended-job-keeps-its-program.md) | fixed | new, in `6bb287f8` |
+| [Two jobs can wait an hour for each other's memory on two nodes, after a takeover](memory-jobs-wait-in-a-circle.md) | fixed | new, in `6bb287f8` |
+| [One job's partial results take its coordinator to six times `--memory`, and kill node after node](memory-partial-results-kill-coordinators.md) | fixed | new, in `6bb287f8` |
+| [A job whose output on HDFS has a colon in its name never ends](output-hdfs-invalid-name-hangs.md) | **open** | new |
 | [A continuous Python mapper of batches ends as "not deterministic" when a chunk is mapped again](programs-batches-differ-on-a-rerun.md) | **open** | new, in `6bb287f8` |
 | [A query with fatal code kills every node that runs it, and a Rust program that hangs keeps its thread](programs-fatal-code-ends-nodes.md) | **open** | new, in `6bb287f8` |
 | [A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail](programs-second-rebuild-hangs.md) | fixed | new |
@@ -438,12 +461,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that must restart comes back, if it is told to stop in the last moment before that](security-stop-just-before-a-restart.md) | fixed | new |
 | [Some functions, `unnest`s and long lists take a node's memory or thread in one step](security-underestimated-steps.md) | fixed | security 6, security 16, sql 6, sql 7 |
 | [Clients that do not read their replies hold unlimited memory](security-unread-replies.md) | fixed | security 12 |
+| [A sink sends nothing for as long as its node alone cannot reach Kafka](sinks-stay-on-a-cut-off-node.md) | **open** | new |
 | [A correlated subquery fails on an outer column whose type coercion has changed](sql-subquery-reads-a-widened-column.md) | fixed | new |
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
 | [Two nodes that accept one loss can make the cluster take its metadata store for restored](store-accepted-twice-condemns-metadata.md) | fixed | new |
 | [On a saturated disk, a node on the embedded stores piles up blocked threads](store-saturated-disk-takes-every-thread.md) | fixed | new |
 | [A node that is starting exits if etcd is away for 20 s](store-starting-node-gives-up-on-etcd.md) | fixed | new |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
+| [After a restore of every file but no empty folder, a stream on the embedded log answers 503 for good](streams-log-needs-its-empty-folders.md) | **open** | new |
 | [On S3, no node starts even after the loss of a stream's log has been accepted](streams-loss-cannot-be-accepted-on-s3.md) | fixed | new |
 | [An old copy of the `--store` folder that is mounted for a moment stops a stream for good](streams-old-copy-halts-a-stream.md) | fixed | new |
 | [A store that says 404 for ten seconds halts a stream and ends its queries](streams-passing-404-halts.md) | **open** | new, in `6bb287f8` |
@@ -452,12 +477,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A log line that cannot be written kills its thread, and acknowledged records never reach the table](streams-task-dies-unnoticed.md) | fixed | streams 1 |
 | [A leap second in a TIME, or a far DATE, is accepted and then makes answers unreadable](streams-value-that-cannot-be-shown.md) | fixed | streams 15 |
 | [A link that starts to loop holds a table's exact answers for ever](tables-link-loop-holds-answer.md) | fixed | tables (by reading) |
-| [An alert over a load stops after 1,000 empty windows](windows-alert-stops-after-a-thousand-empty.md) | **open** | new, in `6bb287f8` |
+| [An alert over a load stops after 1,000 empty windows](windows-alert-stops-after-a-thousand-empty.md) | fixed | new, in `6bb287f8` |
 | [One record of 1970 in a stream's first batch floods an alert with empty windows for days](windows-ancient-record-floods-an-alert.md) | **open** | new, in `6bb287f8` |
 | [A continuous query that runs well live cannot catch up on a backlog](windows-backlog-outgrows-memory.md) | fixed | new |
 | [A damaged window makes its readers reconnect for ever, with no error](windows-damaged-event-hangs-readers.md) | fixed | new |
 | [One far too early timestamp late in a topic's history holds every earlier window open](windows-early-timestamp-holds-a-history.md) | **open** | new, in `6bb287f8` |
 | [A continuous query that aggregates a large joined table's text falls ever further behind](windows-joined-text-falls-behind.md) | fixed | security 7, when its case was run again |
+| [One node that is started without `--kafka` ends the cluster's continuous queries](windows-node-without-kafka-ends-queries.md) | **open** | new |
 | [A continuous query that cannot read its running totals, or a stream's file, is `running` and silent for ever](windows-silent-on-lasting-damage.md) | **open** | new, in `6bb287f8` |
 
 ### Security
@@ -481,6 +507,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An output named `_SUCCESS` stops everybody's outputs for good](security-output-named-like-the-marker.md) | fixed | security 11 |
 | [One user's PostgreSQL sessions together can take all of a node's memory](security-postgres-sessions-together.md) | fixed | new |
 | [A command that looks for its node and kills it does so again after every restart](security-programs-that-seek-out-their-node.md) | fixed | security 4 |
+| [On Ray, restarting a node overwrites new secrets with the old ones](security-ray-puts-old-secrets-back.md) | **open** | new |
 | [A caller with no token can load etcd through `/readyz`, and windows, logs and outputs count against no quota](security-readyz-loads-etcd.md) | **open** | new, in `6bb287f8` |
 | [A refused output tells an analyst which files exist on the node](security-refusals-show-files.md) | fixed | security 21 |
 | [Each new spelling of a runaway query makes the nodes that it reaches restart again](security-restarts-without-end.md) | fixed | security 6, security 16 |
@@ -489,7 +516,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A revoked administrator's token can make a new one at a node whose link to etcd has just healed](security-revoked-before-the-watch-catches-up.md) | fixed | new |
 | [A revoked token can finish a request that it held open, and so make a new token](security-revoked-mid-request.md) | fixed | security 19 |
 | [As a node's link to etcd heals, a revoked administrator can still make a token by a late body, or cancel another user's query](security-revoked-token-past-the-check.md) | fixed | new |
-| [A revoked administrator's token can still replace tables, and drop and create sinks](security-revoked-token-still-changes.md) | **open** | new, in `6bb287f8` |
+| [A revoked administrator's token can still replace tables, and drop and create sinks](security-revoked-token-still-changes.md) | fixed | new, in `6bb287f8` |
 | [Every user of the machine can read a `--store` folder](security-store-is-readable.md) | fixed | new |
 | [An error passes a record's escape sequences on to the terminal](security-terminal-escapes.md) | fixed | security 20 |
 
@@ -500,6 +527,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`stream send` fails on valid input with long lines](clients-batch-size.md) | fixed | clients 15, streams (by hand) |
 | [A copy of `cluster.json` in another folder no longer reaches a cluster with TLS](clients-copied-manifest-loses-its-ca.md) | fixed | new |
 | [Windows that are printed as CSV do not mention skipped or late records](clients-csv-windows-hide-omissions.md) | fixed | new |
+| [`BINARY` and `WITH HOLD` are accepted for a cursor, and ignored](clients-cursor-options-are-ignored.md) | **open** | new |
 | [A damaged large result is retried for minutes and then blamed on the connection, and a damaged index takes a minute to be named](clients-damaged-result-blames-connection.md) | fixed | tables, seen once |
 | [A command whose output is redirected dies at a hang-up without cleaning up](clients-hang-up-unheard.md) | fixed | new |
 | [A reader that resumes a job by its id in capitals gets 409](clients-id-in-capitals-gets-409.md) | fixed | new |
@@ -511,13 +539,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`cluster down` on Ray reports success and leaves a node running](clients-ray-down.md) | fixed | clients 2 |
 | [Starting Ray again soon after losing its head puts a second node on a machine](clients-ray-second-node.md) | fixed | clients 6 |
 | [After its first minute, `cluster up` on Ray returns as soon as one node answers, or says that Ray did not answer](clients-ray-up-ends-early.md) | fixed | new |
-| [A read-only transaction can drop a table](clients-read-only-drops-a-table.md) | **open** | new, in `6bb287f8` |
+| [A read-only transaction can drop a table](clients-read-only-drops-a-table.md) | fixed | new, in `6bb287f8` |
 | [JDBC's `setDate` fails against a `TIMESTAMPTZ`](clients-set-date-fails.md) | **open** | new, in `6bb287f8` |
 | [The terminal shows an estimate's maximum of text or time as if it were final](clients-text-so-far.md) | fixed | clients 17 |
 | [Healthy nodes can lose their leases or jobs on a stalled disk, on starved cores, or as a partition heals](cluster-healthy-nodes-lose-leases.md) | **open** | new, in `6bb287f8` |
 | [A node with a mistyped `--store` founds a second cluster, and says that it is ready](cluster-mistyped-store-founds-another.md) | **open** | new, in `6bb287f8` |
 | [`cluster up` forgets earlier options, a client can be stranded by a quick change of nodes, and a table and a stream can get one name](cluster-remainders-of-tools.md) | **open** | new, in `6bb287f8` |
-| [Under `CUBE` or `ROLLUP`, `--until-error` does not wait for groups of under 0.8% of the rows](estimates-cube-does-not-wait.md) | **open** | new, in `6bb287f8` |
+| [Under `CUBE` or `ROLLUP`, `--until-error` does not wait for groups of under 0.8% of the rows](estimates-cube-does-not-wait.md) | fixed | new, in `6bb287f8` |
 | [Appending a tiny file ended the intervals of every sum over a sampled text table](estimates-lost-census.md) | fixed | new |
 | [`avg(epoch(b - a - grace))` has no interval from blocks, if `grace` may have months](estimates-none-for-a-difference-less-an-interval.md) | fixed | new |
 | [An estimate that is made again after a takeover can, very rarely, differ in a last digit from the one of the same `seq`](estimates-one-seq-two-versions.md) | **open** | suite 5 |
@@ -548,7 +576,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
-| [A node whose folder was deleted cannot spill until it is restarted](jobs-lost-folder-never-spills.md) | **open** | new, in `6bb287f8` |
+| [A node whose folder was deleted cannot spill until it is restarted](jobs-lost-folder-never-spills.md) | fixed | new, in `6bb287f8` |
 | [During a rolling upgrade, a continuous query that only the new build can run is handed to the old one, which ends it](jobs-new-query-goes-to-the-old-build.md) | **open** | new, in `6bb287f8` |
 | [A node that was frozen during an upgrade to a new format rejoins with its old build, and then no node of the new one can start](jobs-old-build-wakes-and-rejoins.md) | **open** | new |
 | [When one link between two nodes is down, a job in stages can go over 10 s without a refresh](jobs-one-link-down-delays-a-refresh.md) | fixed | new |
@@ -563,6 +591,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
 | [Refreshes take 10 to 52 s around faults, on slow nodes, and with large state](jobs-refreshes-are-late-around-faults.md) | **open** | new, in `6bb287f8` |
 | [A submit whose hint alone is not written gets a 503, and its job starts an hour later](jobs-refused-submit-starts-an-hour-later.md) | fixed | protocol (by reading) |
+| [The id of a job that started again after an upgrade expires while the job still runs](jobs-restarted-job-loses-its-id.md) | **open** | new |
 | [A scalar subquery over a large table is read whole before the first answer, if the query has a `FROM` that is not a large total](jobs-scalar-subquery-beside-a-from-is-read-whole.md) | **open** | batch, by reading |
 | [A query with no `FROM`, whose large tables were all in scalar subqueries, had no early answers](jobs-scalar-subquery-has-no-early-answer.md) | fixed | batch, by reading |
 | [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |
@@ -582,11 +611,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A Delta table below a folder with `%` in its name, or an Iceberg table with distant metadata, has its files called gone](lakes-files-sought-in-the-wrong-folder.md) | **open** | new, in `6bb287f8` |
 | [A small Iceberg table gives old answers for a minute once it has had 1,000 commits](lakes-many-commits-make-it-stale.md) | **open** | new, in `6bb287f8` |
 | [Some sound Iceberg tables are refused as malformed](lakes-sound-iceberg-is-refused.md) | **open** | new, in `6bb287f8` |
-| [An early answer runs a query out of memory on a larger cluster, though its exact answer fits](memory-early-answer-fails-its-job.md) | **open** | new, in `6bb287f8` |
+| [An early answer runs a query out of memory on a larger cluster, though its exact answer fits](memory-early-answer-fails-its-job.md) | fixed | new, in `6bb287f8` |
 | [Many ordinary queries at once take a node to 1.4 times its `--memory`](memory-many-queries-pass-the-limit.md) | **open** | new, in `6bb287f8` |
-| [A query that fits a node alone runs out of memory because of a younger one](memory-older-query-fails-for-a-younger.md) | **open** | new, in `6bb287f8` |
-| [Queries that each fit alone run out of memory beside each other's partial results](memory-partial-results-are-no-rivals.md) | **open** | new, in `6bb287f8` |
+| [A query that fits a node alone runs out of memory because of a younger one](memory-older-query-fails-for-a-younger.md) | fixed | new, in `6bb287f8` |
+| [Queries that each fit alone run out of memory beside each other's partial results](memory-partial-results-are-no-rivals.md) | fixed | new, in `6bb287f8` |
 | [A median beside a distinct count, a large `OFFSET`, and steps that cannot spill can run out of memory at some sizes](memory-valid-queries-fail-erratically.md) | **open** | new, in `6bb287f8` |
+| [An output onto an empty folder of HDFS is accepted, and fails once all its work is done](output-hdfs-empty-folder-fails-late.md) | **open** | new |
 | [The page reports a cancelled `CREATE TABLE` as a query that matched nothing](page-cancelled-create-reads-as-no-match.md) | **open** | new, in `6bb287f8` |
 | [The page's saved queries are missing at another node's address](page-saved-queries-belong-to-a-node.md) | **open** | new, in `6bb287f8` |
 | [The page cuts long text, puts commas in years, inserts names unquoted, and exports a lone NULL as a blank line](page-small-faults-of-display.md) | **open** | new, in `6bb287f8` |
@@ -599,11 +629,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `stat` that fails for a moment refuses an `--output` for good](programs-failed-stat-refuses-an-output.md) | fixed | new |
 | [A job is `finished` although its output is partial, or is another job's](programs-finished-with-partial-output.md) | fixed | tables 11, tables (by reading), tables (seen once) |
 | [A command with no cluster leaves its output's hidden folder when it is terminated](programs-hidden-folder-after-sigterm.md) | fixed | tables (seen once) |
-| [A program fails if its node's idle processes are killed once](programs-idle-process-uses-up-attempts.md) | **open** | new, in `6bb287f8` |
+| [A program fails if its node's idle processes are killed once](programs-idle-process-uses-up-attempts.md) | fixed | new, in `6bb287f8` |
 | [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
+| [On Ray, another token in `cluster.json` cuts the commands off from their nodes](ray-new-token-strands-the-nodes.md) | **open** | new |
+| [The guide's steps after the loss of the monitor's machine fail, and overwrite the restored token](ray-restored-secrets-make-a-new-cluster.md) | **open** | new |
 | [A running query of a sampled stream fails once its stopped cluster is moved](sample-of-moved-stream-fails-running-query.md) | fixed | new |
 | [A drained node's temporary tables hold their user's quota for a day](saved-drained-drafts-hold-the-quota.md) | **open** | new, in `6bb287f8` |
-| [Jobs that make or read a saved table fail when the store is moved, copied, restored or briefly unmounted](saved-path-is-absolute.md) | **open** | new, in `6bb287f8` |
+| [Jobs that make or read a saved table fail when the store is moved, copied, restored or briefly unmounted](saved-path-is-absolute.md) | fixed | new, in `6bb287f8` |
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [Cross joins that fill the heap take a node of 512 MiB to 2 GiB past 1.25 times its `--memory`](security-full-heap-leaves-no-room-for-code.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
@@ -661,12 +693,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
 | [A stream's retention deletes nothing while a continuous query's coordinators keep changing](streams-retention-waits-for-a-lasting-coordinator.md) | fixed | new |
 | [A batch that takes over 5 s to reach its Kafka broker gets 503 at every try](streams-slow-kafka-append.md) | **open** | new |
-| [`stream send` can never store long lists of sparse structs](streams-sparse-structs-cannot-be-sent.md) | **open** | new, in `6bb287f8` |
+| [`stream send` can never store long lists of sparse structs](streams-sparse-structs-cannot-be-sent.md) | fixed | new, in `6bb287f8` |
 | [A healthy stream stops if compaction left no record of its last chunk, and was then turned off](streams-wholly-compacted-chunk-stops.md) | **open** | new |
+| [`as_of` names a time by one node's clock, so an answer can lack files of that time](tables-as-of-by-a-wrong-clock.md) | **open** | new |
 | [Checksum files beside a small table's data make it up to a minute stale](tables-checksum-files-make-it-stale.md) | **open** | new, in `6bb287f8` |
 | [A table's damaged index is not made again](tables-damaged-index-is-not-remade.md) | **open** | new, in `6bb287f8` |
 | [One damaged reply from S3 is cached, and fails that node's queries for good](tables-damaged-reply-is-cached.md) | **open** | new, in `6bb287f8` |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |
+| [On HDFS, a closed folder that is no part of a table fails all its queries](tables-hdfs-private-folder-fails-a-table.md) | **open** | new |
 | [A query that returns DuckDB's infinite date fails](tables-infinite-date.md) | fixed | tables 30 |
 | [A large row group with no counts of its pages is one block, and plain queries run out of memory](tables-large-row-group-is-one-block.md) | **open** | new, in `6bb287f8` |
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
@@ -675,7 +709,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The refusal of a column's third spelling advises the name of the second](tables-third-spelling-is-misnamed.md) | fixed | new |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A stream's `--idle 5s`, a CSV column like `01/02/2024`, and the old `stream list` stop working after an upgrade from format 4](upgrade-format-4-stops-working.md) | **open** | new, in `6bb287f8` |
-| [Some alerts that could never fire are accepted](windows-alert-that-cannot-fire.md) | **open** | new, in `6bb287f8` |
+| [Some alerts that could never fire are accepted](windows-alert-that-cannot-fire.md) | fixed | new, in `6bb287f8` |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |
 | [A continuous program with one-second windows falls ever further behind on a node that new queries keep busy](windows-costly-program-falls-behind.md) | fixed | new |
 | [A node that cannot reach the shared store takes readers of windows, and sends them none](windows-cut-off-node-keeps-readers.md) | fixed | new |
