@@ -7,7 +7,6 @@ import uuid
 import pytest
 
 from support import streams
-from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.live_stream import eventually, record, stream
 from support.watching import ALERT, count, events, seconds_of
