@@ -171,6 +171,29 @@ def test_a_changed_object_is_an_error_and_a_restored_one_is_not(tmp_path):
             nodes.stop(node)
 
 
+@pytest.mark.parametrize("damage", ["flipped", "cut_short", "deleted"])
+def test_a_node_that_met_a_damaged_object_reads_it_once_it_is_restored(tmp_path, damage):
+    with cluster_in(tmp_path) as (nodes, s3):
+        save_tables(nodes.start("a"))
+        nodes.stop("a")
+        endings = tuple(f"rows/{name}" for name in FILES.values())
+        objects = {f"kept/{path}": s3.read(f"kept/{path}") for path in s3.list("kept") if path.endswith(endings)}
+        for path, content in objects.items():
+            flipped = bytearray(content)
+            flipped[len(content) // 2] ^= 1
+            if damage == "deleted":
+                s3.delete(path)
+            else:
+                s3.write(path, bytes(flipped) if damage == "flipped" else content[:-5])
+        api = nodes.start("b")
+        for table in TABLES:
+            assert "restore it from a backup" in totals(api, table)
+        for path, content in objects.items():
+            s3.write(path, content)
+        for table in TABLES:
+            assert totals(api, table) == WHOLE
+
+
 @pytest.mark.parametrize("store", ["folder", "s3"])
 def test_blocks_and_columns_that_span_many_pages_are_read_whole(tmp_path, store):
     source = "SELECT i AS id, md5(i::VARCHAR) AS text, hash(i) % 1000 / 8 AS kg FROM range(300000) t(i)"

@@ -30,6 +30,8 @@ pub(crate) struct ObjectVersion {
     fingerprint: i128,
     /// See [`ObjectVersion::immutable`].
     is_immutable: bool,
+    /// See [`ObjectVersion::saved`].
+    is_saved: bool,
     key: RangeKey,
     cache: Option<Arc<DiskCache>>,
 }
@@ -76,13 +78,18 @@ pub(crate) fn without_waiting_for_outages<T>(read: impl FnOnce() -> T) -> T {
 impl ObjectVersion {
     pub fn new(address: Address, size_bytes: u64, fingerprint: i128, cache: Option<Arc<DiskCache>>) -> ObjectVersion {
         let key = xxh3_128(format!("{size_bytes} {fingerprint} {address}").as_bytes());
-        ObjectVersion { address, size_bytes, fingerprint, is_immutable: false, key, cache }
+        ObjectVersion { address, size_bytes, fingerprint, is_immutable: false, is_saved: false, key, cache }
     }
 
     /// Says whether the object's name is never used for other bytes. If so, a new ETag, as after a restore or a repeated
     /// write, is no change.
     pub fn immutable(self, is_immutable: bool) -> ObjectVersion {
         ObjectVersion { is_immutable, ..self }
+    }
+
+    /// Says whether it is a saved table's file, whose removal or change no later version of the table will take in.
+    pub fn saved(self, is_saved: bool) -> ObjectVersion {
+        ObjectVersion { is_saved, ..self }
     }
 
     /// The bytes of these ranges, which must be in order. It blocks if some are not in the cache.
@@ -101,6 +108,19 @@ impl ObjectVersion {
             found.or_else(|| cached(&range)).map_or_else(|| self.wait(async move { this.get(range).await }), Ok)
         };
         ranges.iter().zip(found).map(get).collect()
+    }
+
+    /// Evicts a range that has proved to be damaged.
+    pub fn evict(&self, range: &Range<u64>) {
+        if let Some(cache) = &self.cache {
+            cache.remove(self.key_of(range));
+        }
+    }
+
+    /// Reads a range from the store itself, whatever the cache has. It blocks.
+    pub fn read_uncached(&self, range: Range<u64>) -> Result<Bytes, Failure> {
+        let this = self.clone();
+        self.wait(async move { this.get(range).await })
     }
 
     /// Blocks on a read. Only indexing, which reads every file, has no cache.
@@ -221,6 +241,10 @@ impl ObjectVersion {
 
     /// Fails unless `now`, the object's current metadata, matches this version.
     pub fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
+        if self.is_saved && now.is_none_or(|now| now.size != self.size_bytes) {
+            let symptom = if now.is_some() { "has changed in size" } else { "is missing" };
+            return Err(Failure::Permanent(format!("{} {symptom}: restore it from a backup", self.address)));
+        }
         let Some(now) = now else { return Err(Failure::file_gone(&self.address)) };
         // The upper half of a fingerprint is not from the metadata.
         let has_same_tag = self.is_immutable || fingerprint_of(now) as u64 == self.fingerprint as u64;

@@ -116,7 +116,9 @@ impl Folder {
         let fingerprint = if self.has_checksums() { (fingerprint as u64).into() } else { fingerprint };
         let source = match Address::parse(&identity.path.to_string_lossy())? {
             Some(address) => FileSource::Store(RemoteFile::new(
-                ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned()).immutable(is_immutable),
+                ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned())
+                    .immutable(is_immutable)
+                    .saved(self.file_list.is_some()),
                 size_bytes,
                 self.listed(entry).map_or(1, |listed| listed.page_bytes),
             )),
@@ -244,7 +246,11 @@ impl OpenFile {
     /// Reads at least `wanted`.
     fn read_checked(&self, pages: &CheckedPages, wanted: Range<u64>) -> io::Result<Bytes> {
         let mismatch = || self.0.remember(damaged(&self.identity().path, "it does not match its checksums"));
-        pages.read(wanted, |pages| self.read_unchecked(pages))?.ok_or_else(mismatch)
+        let mut read = pages.read(wanted.clone(), |pages| self.read_unchecked(pages))?;
+        if let (None, Some(remote)) = (&read, self.remote()) {
+            read = pages.read(wanted, |pages| remote.read_again(pages)).map_err(|it| self.0.remember(it))?;
+        }
+        read.ok_or_else(mismatch)
     }
 
     fn read_unchecked(&self, mut wanted: Range<u64>) -> io::Result<Bytes> {

@@ -88,6 +88,15 @@ impl RemoteFile {
         held.window = BufferedRange { start: window.start, bytes };
         Ok(held.window.from(&wanted).unwrap_or_default())
     }
+
+    /// Drops the copies of a `damaged` range that were read, and fetches it again. The object may have been restored since.
+    pub fn read_again(&self, damaged: Range<u64>) -> Result<Bytes, Failure> {
+        let Buffers { extents, window } = std::mem::take(&mut *self.held.lock());
+        for copy in extents.iter().chain([&window]).filter(|copy| copy.from(&damaged).is_some()) {
+            self.version.evict(&(copy.start..copy.start + copy.bytes.len() as u64));
+        }
+        self.version.read_uncached(damaged)
+    }
 }
 
 impl BufferedRange {
