@@ -182,7 +182,8 @@ fn cancelled(job: JobId) -> Error {
     Error::new(code::QUERY_CANCELED, format!("job {job} was cancelled from elsewhere"))
 }
 
-fn in_doubt(why: impl std::fmt::Display) -> Error {
+/// The error of a change whose outcome is not known.
+pub(super) fn in_doubt(why: impl std::fmt::Display) -> Error {
     let message = format!("the statement may or may not take effect, since {why}; look before you run it again");
     Error::new(code::TRANSACTION_RESOLUTION_UNKNOWN, message)
 }

@@ -140,10 +140,12 @@ impl Server {
             wire.put(ParameterStatus::new(name.to_owned(), value.to_owned()));
         }
         wire.put(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
+        let mut session = Session::new(&self.backend, wire, &caller, key.0, settings, cancelled);
         tokio::select! {
-            outcome = Session::new(&self.backend, wire, &caller, key.0, settings, cancelled).run() => outcome,
-            () = caller.clone().revoked() => Err(Unconfirmed::Revoked.into()),
+            outcome = session.run() => return outcome,
+            () = caller.clone().revoked() => {}
         }
+        Err(if session.is_changing { change::in_doubt("the token was revoked") } else { Unconfirmed::Revoked.into() })
     }
 
     /// Reads the startup message and the password, which is a token. The user and database that the client names are

@@ -43,6 +43,7 @@ impl Session<'_> {
             Submission { sql: Some(bound.sql.clone()), options: self.settings.job_options(), ..Submission::default() };
         let unwanted = CancellationToken::new();
         let wanted = unwanted.clone().drop_guard();
+        self.is_changing = self.catalog_session().uncommitted.is_none();
         let mut running =
             Box::pin(ChangeRun { runner: self.runner(), user: self.caller.user.clone(), submission, unwanted }.start());
         let (outcome, cancel) = match self.unless_cancelled(async { Ok::<_, Error>((&mut running).await) }).await {
@@ -52,6 +53,7 @@ impl Session<'_> {
                 (running.await, Some(cancel))
             }
         };
+        self.is_changing = false;
         let Made { change, notices, rows } = match outcome {
             Ok(made) => made,
             Err(error) => {
@@ -106,7 +108,9 @@ impl Session<'_> {
             if let Err(unconfirmed) = self.caller.confirm().await {
                 return Box::pin(self.end_transaction(false)).await.and(Err(unconfirmed.into()));
             }
+            self.is_changing = true;
             committed = self.backend.catalog.commit(&self.caller.user, &self.catalog_session()).await;
+            self.is_changing = false;
             self.uncommitted.retain(|_| committed.is_err());
         }
         self.roll_back_edits_to(0);

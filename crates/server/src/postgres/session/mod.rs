@@ -67,6 +67,8 @@ pub(super) struct Session<'a> {
     uncommitted: Vec<Edit>,
     /// Whether it is running a message of several statements. Even with no `BEGIN`, those are one transaction.
     is_in_script: bool,
+    /// Whether a change is under way that may take effect even if the session ends now.
+    pub(super) is_changing: bool,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
     /// The statements' and the portals' part of what all this user's sessions hold.
@@ -110,6 +112,7 @@ impl<'a> Session<'a> {
             public_reads: BTreeMap::new(),
             uncommitted,
             is_in_script: false,
+            is_changing: false,
             statements,
             portals,
             holding,
@@ -119,7 +122,7 @@ impl<'a> Session<'a> {
     }
 
     /// Serves the client until it leaves. An error ends the connection.
-    pub(super) async fn run(mut self) -> Result<()> {
+    pub(super) async fn run(&mut self) -> Result<()> {
         loop {
             self.put_ready();
             self.wire.flush().await?;
