@@ -214,7 +214,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Second reader, by reading: as strict. A page, a step and the data all grow fourfold.
 - `tests/faults/test_resumed_streams.py::test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys` now shares its set-up with two new tests. Second reader: as strict, with the same steps and demands.
 - `tests/streams/test_sinks.py::error_of` waited for a sink's error, and then read it again. A full run failed when the sink rightly recovered between the two reads. It now returns the error that it saw, and every demand is the same. Awaiting a second reader.
-- `tests/faults/stopped_format_5.py::carry_on` demanded four plans that use samples. `6bb287f8` gives its table `large` no sample of ids, so could not make its archive. It now records which plans it saw. `test_upgrades.py` still demands all four of the archive of `a54b7bf1`, and of the new one what its own build saw. `test_handover.py` and `audit/migration.py` wait for the upgrade to format 6, which follows that to 5. Awaiting a second reader.
+- `tests/faults/stopped_format_5.py::carry_on` demanded four plans that use samples. `6bb287f8` gives its table `large` no sample of ids, so could not make its archive. It now records which plans it saw. `test_upgrades.py` still demands all four of the archive of `a54b7bf1`, and of the new one what its own build saw. `test_handover.py` and `audit/migration.py` wait for the upgrade to format 6, which follows that to 5. Second reader: as strict. The earlier archive keeps all four demands, and the upgrade to 6 ends after that to 5.
 - `tests/sql/test_refused_forms.py`: any failed assertion passed for the known refusal, wrong rows too. Each case now names its own refusal. Awaiting a second reader.
 - `tests/external/test_hdfs_changes.py`, case `one_of_many`: it ran `table wait` before its query, so the first query after the change was unchecked. That query must now have the new rows, or the old ones with an `as_of` from before the change. The same file's test of an open file had also come to accept its folder, with a warning that names the file, where it once demanded a refusal. Awaiting a second reader.
 - `tests/sql/test_changing_folders.py::test_a_damaged_index_is_made_again`, as the tester wrote it, failed by reading a subfolder of `indexes/` as a file. It now damages the files. Awaiting a second reader.
