@@ -7,6 +7,7 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.live_stream import restart_every_node
 from support.machines import SMALL, away, flip_a_bit
@@ -55,14 +56,14 @@ def test_after_decided_batches_are_lost_the_rest_count_once_and_no_query_reads_a
         assert answer(api, "SELECT count(*) AS n FROM scans_rejected WHERE why LIKE '%goes on at%'") == [{"n": 1}]
 
 
-def stop_with_an_undecided_batch(cluster: Cluster, now: int) -> Path:
+def stop_with_an_undecided_batch(cluster: Cluster, now: int, ahead_s: int = 0) -> Path:
     """Record 0 is in the table, offset 1 is lost, and record 1 is in the file that this returns."""
     api = cluster.api
     create(api, "1s", partitions=1, idle="1h")
     cluster.run("stream", "create", "twin", schema=SCHEMA, time="scan_time", lateness="1s", partitions=1)
     ours, twins = (next(cluster.folder.glob(f"shared/log/*{name}*/0/messages")) for name in ("scans", "twin"))
     deliver(api, [scan(0, now)], "0")
-    post(api, "twin", [scan(1, now)], "1")
+    post(api, "twin", [scan(1, now + ahead_s)], "1")
     undecided = (twins / "0").read_bytes()
     assert within(60, lambda: tabled(api) == 1)
     cluster.down()
@@ -110,6 +111,23 @@ def test_a_salvaged_batch_is_known_by_its_key_though_the_log_then_loses_it_too(t
         assert ids(api) == [0, 1, 2]
 
 
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
+def test_no_window_lacks_a_salvaged_record_that_the_log_then_loses_too(tmp_path, is_lost):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        api, now = cluster.api, int(time.time())
+        salvaged = stop_with_an_undecided_batch(cluster, now, ahead_s=5)
+        cluster.up()
+        assert within(60, lambda: ids(api) == [0, 1])
+        if is_lost:
+            flip_a_bit(salvaged, 100)
+        cluster.run("stream", "resume", "scans")
+        deliver(api, [scan(2, now + 5), scan(3, now + 6)], "2")
+        cluster.run("stream", "alter", "scans", idle="1s")
+        due = [[3]] if is_lost else [[0], [1, 2], [3]]
+        published, error = windows(api, api.submit(f"{IDS} ORDER BY id", since="start"), len(due), 60)
+        assert ([[row["id"] for row in it["rows"]] for it in published], error) == (due, None)
+
+
 def test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys(tmp_path):
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
         api, now = cluster.api, int(time.time())
@@ -120,3 +138,24 @@ def test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys
         cluster.run("stream", "alter", "scans", idle="1s")
         published, error = windows(api, api.submit(f"{IDS} ORDER BY id", since="start"), 1, 60)
         assert ([it["rows"] for it in published], error, ids(api)) == ([[{"id": 0}, {"id": 1}]], None, [0, 1])
+
+
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
+@known_bug("streams-resend-of-a-lost-batch-is-dropped", match=r"assert \[2\] == \[1, 2\]")
+def test_a_decided_batch_that_was_lost_counts_when_it_is_sent_again(tmp_path, is_lost):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        api, now = cluster.api, int(time.time())
+        create(api, "1h", partitions=1)
+        with away(next(cluster.store_folder.glob("streams/*/table"))):
+            deliver(api, [scan(1, now)], "1")
+            assert within(60, lambda: sum(status(api)["records"].values()) == 1)
+            cluster.down()
+        if is_lost:
+            next(cluster.folder.glob("shared/log/*/0/messages/0")).unlink()
+        cluster.up()
+        assert within(60, lambda: has_stopped(api) == is_lost)
+        cluster.run("stream", "resume", "scans")
+        deliver(api, [scan(1, now)], "1")
+        deliver(api, [scan(2, now)], "2")
+        assert within(60, lambda: 2 in ids(api))
+        assert ids(api) == [1, 2]

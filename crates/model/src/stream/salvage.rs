@@ -79,7 +79,8 @@ impl SalvageProgress {
     /// and its `batches`, which may repeat. Returns whether the decision is a break.
     pub fn account(&self, decision: &mut Decision, to: Position, batches: &[BatchId]) -> bool {
         let SalvageProgress { decided, tabled, tabled_rows } = *self;
-        decision.to = Position { watermark: decided.watermark, ..to };
+        // The log may since have lost what the table salvaged, and the first whole window comes after that too.
+        decision.to = Position { watermark: decided.watermark, greatest: to.greatest.max(tabled.greatest), ..to };
         decision.to.counts.late += tabled_rows.saturating_sub(to.counts.rows());
         let mut seen = BTreeSet::new();
         decision.keys = batches.iter().copied().filter(|batch| seen.insert(batch.key)).collect();

@@ -92,8 +92,8 @@ impl Salvage {
         })
     }
 
-    /// The next rows, and the offset after them. `None` if the log has no more for now.
-    pub fn next(&mut self, clock: Micros) -> Result<Option<(ChunkRows, u64)>, Failure> {
+    /// The next rows, and the position after them. `None` if the log has no more for now.
+    pub fn next(&mut self, clock: Micros) -> Result<Option<(ChunkRows, Position)>, Failure> {
         let (first, next) = (self.position.offset, self.next_before(u64::MAX, clock)?);
         // Even a note without batches overrules earlier writers' notes.
         if self.position.offset > first {
@@ -105,7 +105,7 @@ impl Salvage {
         Ok(next)
     }
 
-    fn next_before(&mut self, limit: u64, clock: Micros) -> Result<Option<(ChunkRows, u64)>, Failure> {
+    fn next_before(&mut self, limit: u64, clock: Micros) -> Result<Option<(ChunkRows, Position)>, Failure> {
         let Salvage { stream, partition, tabled_offset, position, filter, taken, .. } = self;
         let (log, mut builder) = (stream.log(*partition), ChunkBuilder::new(stream));
         let (first, end) = stream.stores.runtime.block_on(log.bounds())?;
@@ -137,7 +137,7 @@ impl Salvage {
         };
         let (rows, classified, _) = builder.finish(*position, clock)?;
         *position = Position { offset, ..classified };
-        Ok(Some((rows, offset.max(*tabled_offset))))
+        Ok(Some((rows, Position { offset: offset.max(*tabled_offset), ..classified })))
     }
 }
 

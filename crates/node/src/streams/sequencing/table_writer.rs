@@ -162,8 +162,8 @@ fn salvage(
     loop {
         let now = owned.wait(node.cluster_clock.now())?;
         let next = salvage.next(now)?;
-        if let Some((rows, offset)) = &next {
-            writer.add_salvaged(rows, *offset)?;
+        if let Some((rows, reached)) = &next {
+            writer.add_salvaged(rows, *reached)?;
         }
         if (next.is_none() || writer.is_full()) && writer.position() != writer.committed() {
             writer.commit(now, check_store)?;

@@ -206,10 +206,11 @@ impl TableWriter {
         Ok(())
     }
 
-    /// Adds what a [`Salvage`](crate::streams::Salvage) has read up to `offset`. Those rows are of no chunk, so only the
-    /// position's offset moves, and no chunk can follow.
-    pub fn add_salvaged(&mut self, rows: &ChunkRows, offset: u64) -> Result<(), Failure> {
-        self.position.offset = offset;
+    /// Adds what a [`Salvage`](crate::streams::Salvage) has read up to `reached`. Those rows are of no chunk, so only the
+    /// position's offset and greatest time move, and no chunk can follow.
+    pub fn add_salvaged(&mut self, rows: &ChunkRows, reached: Position) -> Result<(), Failure> {
+        self.position.offset = reached.offset;
+        self.position.greatest = self.position.greatest.max(reached.greatest);
         self.buffer(rows)
     }
 
