@@ -10,6 +10,6 @@
 
 **Cause.** Arrow's JSON encoder writes its error as the value.
 
-**Fix.** Such a date, time or timestamp is written as its number and unit, as text, at any depth. The same records are accepted as before, so decided chunks replay.
+**Fix.** Such a date, time or timestamp is written as its number and unit, as text, at any depth. Chunks that were decided before [keep their text](streams-avro-time-replays-otherwise.md).
 
 **Cost.** One comparison for each time, not timed.

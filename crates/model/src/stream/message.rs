@@ -14,7 +14,8 @@ pub struct Fingerprint {
 /// A version of the rules that accept or reject an existing topic's messages. A chunk is replayed by its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decoding {
-    /// Before format 6: the lists and enums of Avro messages were measured against the bytes of all that were decoded together.
+    /// Before format 6: the lists and enums of Avro messages were measured against the bytes of all that were decoded together,
+    /// and a time that was out of range became the text of an error.
     #[default]
     ByBatch,
     /// A message's fate does not depend on its neighbours.

@@ -231,7 +231,7 @@ fn to_json(decoder: &mut Decoder, datums: &[&[u8]], decoding: Decoding) -> Resul
         return Err(invalid("a list has more items than the message has bytes"));
     }
     let field = Arc::new(Field::new("record", records.data_type().clone(), false));
-    let options = EncoderOptions::default().with_encoder_factory(Arc::new(AvroValues));
+    let options = AvroValues(decoding).options();
     let mut encoder = make_encoder(&field, &records, &options)?;
     let encode = |row| {
         let mut json = Vec::new();
@@ -264,10 +264,18 @@ fn is_zero_width(data_type: &DataType) -> bool {
 /// Writes what Arrow's JSON lacks: a union as the value that it holds, and as text a float that is not finite or a time that
 /// is out of range.
 #[derive(Debug)]
-struct AvroValues;
+struct AvroValues(Decoding);
 
-static WITH_NULLS: LazyLock<EncoderOptions> =
-    LazyLock::new(|| EncoderOptions::default().with_encoder_factory(Arc::new(AvroValues)).with_explicit_nulls(true));
+impl AvroValues {
+    fn options(self) -> EncoderOptions {
+        EncoderOptions::default().with_encoder_factory(Arc::new(self))
+    }
+}
+
+/// One for each [`Decoding`].
+static WITH_NULLS: LazyLock<[EncoderOptions; 2]> = LazyLock::new(|| {
+    [Decoding::ByBatch, Decoding::ByMessage].map(|it| AvroValues(it).options().with_explicit_nulls(true))
+});
 
 static PLAIN: LazyLock<EncoderOptions> = LazyLock::new(EncoderOptions::default);
 
@@ -290,6 +298,7 @@ impl EncoderFactory for AvroValues {
             Some(number) => json.extend(number.to_string().bytes()),
             None => json.extend(format!("\"{value}\"").bytes()),
         };
+        let keeps_times = self.0 != Decoding::ByBatch;
         let encoder: Box<dyn Encoder> = match array.data_type() {
             DataType::Float32 if array.as_primitive::<Float32Type>().values().iter().any(|it| !it.is_finite()) => {
                 let values = array.as_primitive::<Float32Type>();
@@ -302,12 +311,14 @@ impl EncoderFactory for AvroValues {
                 let values = array.as_primitive::<Float64Type>();
                 Box::new(EncodeWith(move |row, json: &mut _| float(values.value(row), json)))
             }
-            DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => {
+            DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) if keeps_times => {
                 time_encoder(field, array, unit.to_string())?
             }
-            DataType::Date32 => time_encoder(field, array, "days".to_owned())?,
+            DataType::Date32 if keeps_times => time_encoder(field, array, "days".to_owned())?,
             // A record's null is as good as no field, but a map's key is data.
-            DataType::Map(..) if !options.explicit_nulls() => return make_encoder(field, array, &WITH_NULLS).map(Some),
+            DataType::Map(..) if !options.explicit_nulls() => {
+                return make_encoder(field, array, &WITH_NULLS[self.0 as usize]).map(Some);
+            }
             DataType::Union(fields, _) => {
                 let union: &UnionArray = array.as_union();
                 let branch = |(id, field)| Ok((id, make_encoder(field, union.child(id), options)?));

@@ -9,7 +9,7 @@ use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, Rows, SortField};
 use firstlight_model::Failure;
-use firstlight_model::stream::Decision;
+use firstlight_model::stream::{Decision, Decoding, MessageFormat};
 
 use super::{ChunkBuilder, Stream};
 
@@ -28,8 +28,12 @@ impl Stream {
     pub(super) fn remains(&self, partition: u32, decision: &Decision, now: ChunkBuilder) -> Result<Remains, Failure> {
         let Decision { from, to, clock, .. } = decision;
         let (rows, reached, _) = now.finish(*from, *clock)?;
+        // By the earlier rules, a message may meet another fate once compaction has taken its neighbours.
+        let needs_neighbours =
+            decision.decoding == Decoding::ByBatch && self.definition().format == MessageFormat::Avro;
+        let different = if needs_neighbours { Remains::Unknown } else { Remains::Foreign };
         if reached.counts.rows() > to.counts.rows() || reached.counts.rejected > to.counts.rejected {
-            return Ok(Remains::Foreign);
+            return Ok(different);
         } else if reached.counts.rows() == from.counts.rows() {
             return Ok(Remains::Unknown);
         }
@@ -41,7 +45,7 @@ impl Stream {
         };
         Ok(match is_subsequence(&self.declared, &rows.project(self, &columns)?, &tabled) {
             Ok(true) => Remains::Remnant,
-            Ok(false) => Remains::Foreign,
+            Ok(false) => different,
             Err(_) => Remains::Unknown,
         })
     }

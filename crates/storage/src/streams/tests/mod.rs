@@ -1,5 +1,6 @@
 //! Tests of one partition, sequenced by hand so that a test controls the clock.
 
+mod earlier_avro;
 mod revisions;
 
 use std::collections::HashSet;
