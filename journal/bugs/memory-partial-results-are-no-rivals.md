@@ -1,4 +1,4 @@
-# Queries that each fit alone run out of memory beside each other's partial results
+# Queries that each fit alone run out of memory beside each other's estimates
 
 - **Status:** fixed
 - **Class:** 5
@@ -10,8 +10,8 @@
 
 **Cause.** The jobs' partial results filled the coordinator's heap outside every account, and whichever query was merging an estimate failed.
 
-**Fix.** The test passes since [a shortage costs only the early answer](memory-early-answer-fails-its-job.md), and each job's partitions send
+**Fix.** [A shortage costs only the early answer](memory-early-answer-fails-its-job.md), and each job's partitions send
 a sixteenth of the memory for one. Partial results are [bounded for each job](memory-partial-results-kill-coordinators.md), but are still in no
-account. By reading, several large *exact* answers that cannot spill could therefore still fail each other.
+account. So [large exact answers still fail each other](memory-exact-answers-fail-each-other.md).
 
 **Cost.** None of its own.

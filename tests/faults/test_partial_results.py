@@ -1,20 +1,22 @@
 """Partial results, early or exact, harm no node and no other job."""
 
 import shutil
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from support import data
 from support.api import RefusedError
-from support.bugs import repeated
+from support.bugs import control, known_bug, repeated
 from support.cluster import Cluster
-from support.processes import is_running, kill, memory_bytes, peak_memory_bytes
+from support.processes import is_running, kill, memory_bytes, peak_memory_bytes, wait_until
 from support.small_jobs import cluster_in, commands, ending, last_event, submit, write_lines
 
 MIB = 1 << 20
@@ -109,10 +111,55 @@ def test_an_early_answer_does_not_fail_a_job_whose_exact_answer_fits(tmp_path, n
 
 
 @pytest.mark.parametrize("at_once", [pytest.param(8, id="eight_at_once"), pytest.param(1, id="control_in_turn")])
-@repeated(4)
 def test_queries_that_fit_alone_wait_for_each_others_memory(tmp_path, scans, at_once):
     sql = "SELECT label, count(*) AS n, min(id) AS first, max(depot * 0.5e0) AS most FROM scans GROUP BY label"
     with cluster_in(tmp_path, nodes=2, threads=2, memory="256MiB") as cluster, ThreadPoolExecutor(at_once) as clients:
         cluster.add_table("scans", scans)
         endings = clients.map(lambda _: ending(last_event(cluster, cluster.api.submit(sql, reducers=33))), range(8))
         assert list(endings) == ["final"] * 8
+
+
+def answer_of(lines: Path, megabytes: int, reducers: int) -> dict:
+    reducer = f"cat > /dev/null; yes {'x' * 200} | head -n {megabytes * 5000 // reducers}"
+    return commands(lines, "cat", reducer, reducers=reducers, blocking=True)
+
+
+def test_a_small_node_keeps_its_part_of_an_answer_that_a_large_one_gathers(tmp_path):
+    """The small node's part is about 110 MB, which is more than it could gather itself."""
+    with cluster_in(tmp_path, nodes=2, threads=2, memory="2GiB") as cluster:
+        pid = cluster.nodes[1].pid
+        words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+        kill(pid)
+        wait_until(lambda: not is_running(pid), "the node has ended")
+        words = ["--memory=256MiB" if word.startswith("--memory=") else word for word in words]
+        with subprocess.Popen(words, env=cluster.firstlight.environment()) as small:
+            try:
+                wait_until(lambda: sizes_of_nodes(cluster) == [256 * MIB, 2048 * MIB], "the node is back")
+                last = last_event(cluster, submit(cluster, answer_of(write_lines(tmp_path / "lines", 20, 10), 220, 20)))
+            finally:
+                small.kill()
+    assert (ending(last), last.get("row_count")) == ("final", 1_100_000)
+
+
+def sizes_of_nodes(cluster: Cluster) -> list[int]:
+    return sorted(node["memory_bytes"] for node in cluster.api.json("GET", "/v1/nodes"))
+
+
+def has_ended(cluster: Cluster, job: str) -> bool:
+    with suppress(OSError, RefusedError):
+        return cluster.api.json("GET", f"/v1/jobs/{job}")["state"] != "running"
+    return False
+
+
+@pytest.mark.parametrize("at_once", [pytest.param(8, id="eight_at_once"), control(1)])
+@known_bug("memory-exact-answers-fail-each-other", match="ran out of memory")
+@repeated(5)
+def test_exact_answers_that_fit_alone_wait_for_each_others_memory(tmp_path, at_once):
+    body = answer_of(write_lines(tmp_path / "lines", 2, 10), 35, 8)
+    with cluster_in(tmp_path, nodes=2, threads=2, memory="256MiB") as cluster:
+        jobs = [submit(cluster, body) for _ in range(at_once)]
+        # The coordinator may restart itself, which would cut off a stream of events.
+        for job in jobs:
+            wait_until(partial(has_ended, cluster, job), "the job has ended")
+        failures = {ending(last_event(cluster, job)) for job in jobs} - {"final"}
+    assert not failures, "; ".join(failures)

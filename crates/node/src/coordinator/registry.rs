@@ -17,7 +17,7 @@ use tokio::sync::{broadcast, mpsc};
 
 use crate::cluster::wire::{ACKNOWLEDGEMENT, encode};
 use crate::jobs::event::JobUpdate;
-use crate::jobs::partial_results::{PartialResultSizes, WITHHELD};
+use crate::jobs::partial_results::{PartialResultSizes, WITHHELD, room_to_gather};
 
 /// Room for a few reports from each of a thousand nodes. An input that does not fit is dropped, and its sender repeats
 /// it.
@@ -80,7 +80,8 @@ impl CoordinatorRegistry {
 
     /// See [`PartialResultSizes::admit`]. `None` if the job is not claimed here.
     fn admit(&self, job: JobId, task: ReduceTask, seq: u64, bytes: u64, memory_bytes: u64) -> Option<bool> {
-        Some(self.0.lock().get_mut(&job)?.partial_result_sizes.admit(task.partition, seq, bytes, memory_bytes))
+        let room_bytes = room_to_gather(memory_bytes);
+        Some(self.0.lock().get_mut(&job)?.partial_result_sizes.admit(task.partition, seq, bytes, room_bytes))
     }
 
     /// Subscribes to a job's updates, if the job is claimed here.

@@ -2,7 +2,7 @@
 //!
 //! Reducers keep theirs for a resend, and the coordinator holds them all at once. No task is charged for either.
 //!
-//! Invariant: at each end, the partial results of one cut take at most a third of the node's memory, however many
+//! Invariant: at each end, the partial results of one cut take a bounded part of the node's memory, however many
 //! partitions there are. One that has no room is replaced by [`WITHHELD`], and the cut then has no answer.
 
 use std::collections::HashMap;
@@ -13,8 +13,16 @@ use firstlight_model::{Failure, Partition};
 /// Stands for a partial result that there was no memory to make or to hold.
 pub(crate) static WITHHELD: Bytes = Bytes::from_static(b"\xff\xff this partial result is withheld");
 
-/// Making an answer copies them at least twice, so no more could be of any use.
-const NODE_PARTS: u64 = 3;
+/// The room for one cut's partial results on a node with `memory_bytes`. Making an answer copies them at least twice, so
+/// no more could be of any use.
+pub(crate) fn room_to_gather(memory_bytes: u64) -> u64 {
+    memory_bytes / 3
+}
+
+/// The room for those that a node's reducers keep for the exact answer. A larger node may be the one to gather them.
+pub(crate) fn room_to_keep(memory_bytes: u64, largest_node_bytes: u64) -> u64 {
+    room_to_gather(largest_node_bytes.max(memory_bytes)).min(memory_bytes / 4 * 3)
+}
 
 /// The failure of a job whose exact answer lacks a partial result.
 pub(crate) fn too_large() -> Failure {
@@ -30,10 +38,10 @@ pub(crate) fn too_large() -> Failure {
 pub(crate) struct PartialResultSizes(HashMap<Partition, (u64, u64)>);
 
 impl PartialResultSizes {
-    /// Counts a partial result for cut `seq`, if a node with `memory_bytes` has room for it.
-    pub(crate) fn admit(&mut self, partition: Partition, seq: u64, bytes: u64, memory_bytes: u64) -> bool {
+    /// Counts a partial result for cut `seq`, if it fits in `room_bytes` with that cut's others.
+    pub(crate) fn admit(&mut self, partition: Partition, seq: u64, bytes: u64, room_bytes: u64) -> bool {
         let others = self.0.iter().filter(|&(&other, &(its_seq, _))| other != partition && its_seq == seq);
-        let fits = others.map(|(_, &(_, bytes))| bytes).sum::<u64>().saturating_add(bytes) <= memory_bytes / NODE_PARTS;
+        let fits = others.map(|(_, &(_, bytes))| bytes).sum::<u64>().saturating_add(bytes) <= room_bytes;
         if fits {
             let latest = self.0.entry(partition).or_default();
             *latest = (seq, bytes).max(*latest);
@@ -50,7 +58,7 @@ mod tests {
     fn the_sum_of_one_cut_is_bounded_and_a_resend_counts_once() {
         let mut sizes = PartialResultSizes::default();
         let offers = [(0, 1, 60), (0, 1, 60), (1, 1, 41), (1, 1, 40), (1, 2, 100), (0, 2, 1)];
-        let admitted = offers.map(|(partition, seq, bytes)| sizes.admit(partition, seq, bytes, 300));
+        let admitted = offers.map(|(partition, seq, bytes)| sizes.admit(partition, seq, bytes, room_to_gather(300)));
         assert_eq!(admitted, [true, true, false, true, true, false]);
     }
 }

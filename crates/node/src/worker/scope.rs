@@ -7,15 +7,17 @@ use firstlight_compute::budget::Account;
 use firstlight_compute::runs::{RunStore, Snapshot};
 use firstlight_compute::{HashRange, Program, Result};
 use firstlight_model::Partition;
+use firstlight_protocol::Commit;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::refresh::LastResults;
+use crate::cluster::membership::Membership;
 use crate::jobs::job::Job;
 use crate::jobs::loaded::Loaded;
 use crate::jobs::loader::ProgramLoader;
-use crate::jobs::partial_results::{PartialResultSizes, WITHHELD};
+use crate::jobs::partial_results::{PartialResultSizes, WITHHELD, room_to_gather, room_to_keep};
 use crate::scheduler::{Pool, Priority};
 
 /// State of this size is merged in about the time that one chunk takes to map.
@@ -36,10 +38,11 @@ pub(super) struct JobScope {
     pub(super) last_results: LastResults,
     partial_result_sizes: Mutex<PartialResultSizes>,
     loader: ProgramLoader,
+    membership: Membership,
 }
 
 impl JobScope {
-    pub(super) fn new(job: Arc<Job>, loader: ProgramLoader, run_store: RunStore) -> JobScope {
+    pub(super) fn new(job: Arc<Job>, loader: ProgramLoader, run_store: RunStore, membership: Membership) -> JobScope {
         JobScope {
             loaded: job.loaded(),
             job,
@@ -49,6 +52,7 @@ impl JobScope {
             last_results: LastResults::default(),
             partial_result_sizes: Mutex::default(),
             loader,
+            membership,
         }
     }
 
@@ -67,11 +71,17 @@ impl JobScope {
         self.loader.account(&self.job)
     }
 
-    /// What to keep and send of a partition's partial result at cut `seq`. A cut of windows cannot be left out.
-    pub(super) fn bounded(&self, partition: Partition, seq: u64, partial_result: Bytes) -> Bytes {
+    /// What to keep and send of a partition's partial result at `commit`. A cut of windows cannot be left out.
+    pub(super) fn bounded(&self, partition: Partition, commit: &Commit, partial_result: Bytes) -> Bytes {
         let (bytes, memory_bytes) = (partial_result.len() as u64, self.pool().memory_bytes());
+        let room_bytes = if commit.complete {
+            let largest_node_bytes = self.membership.members().iter().map(|member| member.memory_bytes).max();
+            room_to_keep(memory_bytes, largest_node_bytes.unwrap_or(0))
+        } else {
+            room_to_gather(memory_bytes)
+        };
         let is_kept = self.job.plan.continuous.is_some()
-            || self.partial_result_sizes.lock().admit(partition, seq, bytes, memory_bytes);
+            || self.partial_result_sizes.lock().admit(partition, commit.seq, bytes, room_bytes);
         if is_kept { partial_result } else { WITHHELD.clone() }
     }
 

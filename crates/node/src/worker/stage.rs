@@ -53,7 +53,7 @@ pub(super) fn compute(
         match commit.filter(|_| job.plan.stage_graph.is_last(stage)) {
             Some(commit) => {
                 let result = program.reduce(pages, &coverage_of(&commit))?;
-                Ok(StageResult::PartialResult(scope.bounded(run.reduce_task.partition, commit.seq, result)))
+                Ok(StageResult::PartialResult(scope.bounded(run.reduce_task.partition, &commit, result)))
             }
             None => store_output(run_store, &run.label(), pages, &merger(Some(stage))).map(StageResult::Output),
         }

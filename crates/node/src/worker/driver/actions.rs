@@ -99,9 +99,9 @@ impl WorkerDriver {
     async fn evaluate(self: Arc<Self>, reduce_task: ReduceTask, commit: Commit, pieces: Vec<Data>) {
         let bytes = pieces.iter().map(|piece| piece.snapshot().bytes()).sum();
         self.step(|worker, _| worker.on_state_size(reduce_task, bytes));
-        let seq = commit.seq;
-        let outcome = reducer::evaluate(&self.scope, commit, pieces).await;
-        let outcome = outcome.map(|(state, result)| (state, self.scope.bounded(reduce_task.partition, seq, result)));
+        let outcome = reducer::evaluate(&self.scope, commit.clone(), pieces).await;
+        let outcome =
+            outcome.map(|(state, result)| (state, self.scope.bounded(reduce_task.partition, &commit, result)));
         self.step(|worker, _| worker.on_evaluated(reduce_task, outcome));
     }
 

@@ -108,7 +108,12 @@ impl WorkerDriver {
         let is_opening = assignment.horizon.is_some() && !job.plan.work.is_user_code();
         let opens_as_reducer = is_opening && assignment.commit.is_some() && assignment.map_tasks.is_empty();
         let worker = Worker::new(services.membership.id(), threads as u32, job.spec.clone(), assignment);
-        let scope = Arc::new(JobScope::new(job.clone(), services.loader.clone(), services.run_store.clone()));
+        let scope = Arc::new(JobScope::new(
+            job.clone(),
+            services.loader.clone(),
+            services.run_store.clone(),
+            services.membership.clone(),
+        ));
         let transfer = Arc::new(PageTransfer::new(scope.clone(), services.pool.clone()));
         let client = ShuffleClient::new(job.id, services.exchange.clone(), transfer.clone());
         let store = services.records.store().clone();
