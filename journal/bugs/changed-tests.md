@@ -214,9 +214,9 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Second reader, by reading: as strict. A page, a step and the data all grow fourfold.
 - `tests/faults/test_resumed_streams.py::test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys` now shares its set-up with two new tests. Second reader: as strict, with the same steps and demands.
 - `tests/streams/test_sinks.py::error_of` waited for a sink's error, and then read it again. A full run failed when the sink rightly recovered between the two reads. It now returns the error that it saw, and every demand is the same. Awaiting a second reader.
-- `crates/node/src/scheduler/pool.rs::a_task_that_is_preempted_on_top_of_another_inherits_its_priority` denied a job its permits by marking it as waiting, which [was the bug](hangs-nested-helpers-wait-for-a-permit.md). An endless task of that job now goes before them, with the same demand. Awaiting a second reader.
-- `crates/compute/src/budget/tests.rs::the_tables_that_another_continuous_job_joins_to_only_delay_a_window` demanded that a window of no bytes fail for good beside its own job's tables, which [fit the node](windows-fail-for-anothers-memory.md). Its windows now have 250 and 500 MiB, with the same two demands. Awaiting a second reader.
-- `crates/compute/src/budget/tests.rs::the_largest_query_fails_and_not_the_one_that_asked_last` demanded that a query of 500 MiB fail on a node of 512, for [another's memory](windows-fail-for-anothers-memory.md). It now has 600, with the same demands. Awaiting a second reader.
+- `crates/node/src/scheduler/pool.rs::a_task_that_is_preempted_on_top_of_another_inherits_its_priority` denied a job its permits by marking it as waiting, which [was the bug](hangs-nested-helpers-wait-for-a-permit.md). An endless task of that job now goes before them, with the same demand. Second reader, by reading: as strict, since the queue for answers is never empty and always goes first.
+- `crates/compute/src/budget/tests.rs::the_tables_that_another_continuous_job_joins_to_only_delay_a_window` demanded that a window of no bytes fail for good beside its own job's tables, which [fit the node](windows-fail-for-anothers-memory.md). Its windows now have 250 and 500 MiB, with the same two demands. Second reader, by reading: stricter, since it also demands that a window of 500 MiB wait and one of 513 fail.
+- `crates/compute/src/budget/tests.rs::the_largest_query_fails_and_not_the_one_that_asked_last` demanded that a query of 500 MiB fail on a node of 512, for [another's memory](windows-fail-for-anothers-memory.md). It now has 600, with the same demands. Second reader, by reading: right. A query that fits alone is promised a wait, which `a_task_of_nearly_the_whole_budget_gives_way_too` now demands.
 - `tests/sql/test_refused_forms.py`: any failed assertion passed for the known refusal, wrong rows too. Each case now names its own refusal. Awaiting a second reader.
 - `tests/external/test_hdfs_changes.py`, case `one_of_many`: it ran `table wait` before its query, so the first query after the change was unchecked. That query must now have the new rows, or the old ones with an `as_of` from before the change. The same file's test of an open file had also come to accept its folder, with a warning that names the file, where it once demanded a refusal. Awaiting a second reader.
 - `tests/sql/test_changing_folders.py::test_a_damaged_index_is_made_again`, as the tester wrote it, failed by reading a subfolder of `indexes/` as a file. It now damages the files. Awaiting a second reader.

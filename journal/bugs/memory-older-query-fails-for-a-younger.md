@@ -11,6 +11,8 @@
 **Cause.** An older query neither waited for a younger one's memory nor made it give way.
 
 **Fix.** It gives way once, the younger job's program is unloaded, and it then goes first ([631](../631-who-pays-for-a-shortage.md)).
-Programs of under a sixteenth of the budget are not unloaded, nor are those of continuous jobs.
+Programs of under a sixteenth of the budget are not unloaded, nor are those of continuous jobs, so
+[those still fail a query](memory-small-or-continuous-joins-fail-a-query.md).
 
 **Cost.** The younger job may lose its tasks on that node, and waits 30 s before it loads there again, unless the older one ends sooner.
+It [fails if a joined table has been replaced](memory-unloaded-job-loses-its-replaced-table.md) by then.

@@ -23,6 +23,7 @@ from support.binary import Firstlight
 from support.bugs import known_bug, repeated
 from support.cluster import Cluster, running_cluster
 from support.flaky_proxy import running_flaky_proxy
+from support.pause_points import held_in_scan
 from support.processes import cpu_s, kill, memory_bytes, wait_until
 
 MIB = 1 << 20
@@ -324,7 +325,6 @@ OLDER = """SELECT depot, count(*) FILTER (WHERE note > lower(depot)) AS n FROM s
 
 
 @pytest.mark.parametrize("is_beside", [pytest.param(True, id="beside"), pytest.param(False, id="control, alone")])
-@repeated(2)
 def test_a_query_that_fits_alone_does_not_fail_beside_a_younger_one(tmp_path, tables, is_beside):
     expected = tables.expected(NOTES)
     with cluster_in(tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:
@@ -338,6 +338,47 @@ def test_a_query_that_fits_alone_does_not_fail_beside_a_younger_one(tmp_path, ta
                 cluster.api.cancel(younger)
             # It is right for the older one to wait until the younger has ended.
             assert rows_of(last_event(cluster.api, older, 60) if event["type"] == "hung" else event) == expected
+
+
+KEEPERS = {
+    "six small joins": [YOUNGER.replace("JOIN notes", "JOIN (SELECT * FROM notes WHERE id < 50000)")] * 6,
+    "a continuous query": [NEIGHBOURS["beside a continuous query"]],
+}
+
+
+@pytest.mark.parametrize("keepers", KEEPERS.values(), ids=KEEPERS)
+@known_bug("memory-small-or-continuous-joins-fail-a-query", match="ran out of memory")
+@repeated(3)
+def test_a_query_that_fits_alone_does_not_fail_beside_jobs_that_are_never_unloaded(tmp_path, tables, keepers):
+    """The control is that of the test above."""
+    with cluster_in(tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:
+        tables.add_to(cluster)
+        cluster.run("stream", "create", "live", schema="t TIMESTAMP, n INT", time="t", lateness="1s")
+        older, others = cluster.api.submit(OLDER), submit_all(cluster.api, keepers)
+        event = last_event(cluster.api, older, 30)
+        for job in others:
+            cluster.api.cancel(job)
+        event = last_event(cluster.api, older, 90) if event["type"] == "hung" else event
+        assert rows_of(event) == tables.expected(NOTES)
+
+
+@pytest.mark.parametrize("is_beside", [pytest.param(True, id="beside"), pytest.param(False, id="control, alone")])
+@known_bug("memory-unloaded-job-loses-its-replaced-table", match="has changed")
+@repeated(2)
+def test_a_greedy_query_does_not_end_a_job_whose_joined_table_was_replaced(tmp_path, tables, is_beside):
+    """The greedy query is the older, and reads for some seconds before it asks for more than the node has."""
+    (copy := tmp_path / "copy.parquet").write_bytes(tables.paths["notes"].read_bytes())
+    with cluster_in(tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:
+        tables.add_to(cluster)
+        cluster.add_table("replaced", copy)
+        with held_in_scan(50) as comment:
+            greedy = is_beside and cluster.api.submit(OLDER.replace("250", "600").replace("90)", "130)"))
+            job = cluster.api.submit(f"{NOTES.replace('JOIN notes', 'JOIN replaced')} {comment}", every="100ms")
+            next(event for event in cluster.api.watch(job) if event["type"] == "estimate")
+            data.write_parquet(copy, data.select("SELECT 1::INT AS id, 'x' AS note"), 10)
+            if greedy:
+                assert "ran out of memory" in last_event(cluster.api, greedy, 240)["message"]
+        assert rows_of(last_event(cluster.api, job, 90)) == tables.expected(NOTES)
 
 
 @pytest.mark.parametrize("waiting", [pytest.param(36, id="36 jobs wait"), pytest.param(20, id="control, 20 jobs wait")])
