@@ -12,7 +12,8 @@ node's own caches. The other is too large, but grows by steps, and is stopped be
 the rest of the heap is under a fifth of the budget, or under half if no other job holds anything worth waiting for. The cache of columns is
 evicted first. Whether a window fails then depends only on its own size.
 
-A window still waits for as long as more than that is held by something that never lets go, such as another continuous query's tables.
+Other continuous queries' tables never go, and at first [held a query up for ever](bugs/windows-too-large-waits-for-ever.md). They are now allowed on top
+of the fifth, up to half in all. Beyond that a window still waits.
 
 ## Partial results
 

@@ -15,5 +15,5 @@ size if the rest was in no account.
 pass the whole budget. Any other goes on while the rest of the heap is small, and otherwise waits ([631](../631-who-pays-for-a-shortage.md)).
 A batch query of over three quarters now waits for others too, and none is failed for a window's memory.
 
-**Cost.** For one step, such a window can take the heap to 1.2 times the budget beside other jobs, and to 1.5 times beside none. One that is too
+**Cost.** For one step, such a window can take the heap to 1.2 times the budget beside batch jobs, and to 1.5 times beside none or [continuous ones](windows-too-large-waits-for-ever.md). One that is too
 large waits for a large neighbour to go before it can show that, and holds up the windows after it.

@@ -23,6 +23,7 @@ from support.binary import Firstlight
 from support.bugs import known_bug, repeated
 from support.cluster import Cluster, running_cluster
 from support.flaky_proxy import running_flaky_proxy
+from support.live_stream import windows
 from support.pause_points import held_in_scan
 from support.processes import cpu_s, kill, memory_bytes, wait_until
 
@@ -160,6 +161,36 @@ def test_another_jobs_memory_only_delays_a_window(tmp_path, tables, neighbour):
         window = next(event for event in cluster.api.watch(job) if event["type"] in ("window", "error"))
         assert "error" not in window, window["error"]
         assert window["rows"] == [{"k": "a", "h": hashlib.md5(b"a" * size).hexdigest()}]
+
+
+@pytest.mark.parametrize(
+    "joins",
+    [
+        pytest.param(2, id="beside a quarter of the node"),
+        pytest.param(5, id="beside over half", marks=known_bug("windows-too-large-waits-for-ever", match="held up")),
+    ],
+)
+def test_a_query_goes_on_past_a_window_that_is_too_large(tmp_path, tables, joins):
+    """The first window asks for 220 MiB, and only then for more than the node has. Each other query keeps 30 MB."""
+    seconds = "TUMBLE(live, t, INTERVAL '1 second')"
+    join = f"SELECT max(note) FROM {seconds} AS w JOIN (SELECT * FROM notes WHERE id < 150000) ON w.n = id"
+    with cluster_in(tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:
+        tables.add_to(cluster)
+        cluster.run(
+            "stream", "create", "live", schema="t TIMESTAMP, k VARCHAR, n INT", time="t", lateness="1s", idle="1s"
+        )
+        records = [{"t": f"2026-01-01 00:00:{at}0", "k": "a", "n": n} for at, n in enumerate([55 * MIB, 1, 1])]
+        cluster.api.json("POST", "/v1/streams/live/records", "\n".join(map(json.dumps, records)).encode())
+        for _ in range(joins):
+            events = cluster.api.watch(cluster.api.submit(join, since="start"))
+            assert "rows" in next(event for event in events if event["type"] in ("window", "error"))
+        sql = f"SELECT md5(repeat(repeat(max(k), sum(n)::INT), 3)) AS h FROM {seconds}"
+        job, deadline = cluster.api.submit(sql, since="start"), time.monotonic() + 45
+        while len(published := windows(cluster, job)) < 2:
+            assert time.monotonic() < deadline, "the query is held up"
+            time.sleep(0.2)
+        assert "ran out of memory" in published[0]["error"]
+        assert not published[1].get("error")
 
 
 @pytest.mark.parametrize(

@@ -47,6 +47,10 @@ impl Contention {
         self.job.get().map_or((i64::MAX, JobId(u64::MAX)), |&(seniority, _)| seniority)
     }
 
+    pub(super) fn is_loading(&self) -> bool {
+        self.is_loading.load(Relaxed)
+    }
+
     fn is_waiting(&self) -> bool {
         self.lost_to_bytes.lock().is_some()
             || self.unloaded_others_at.lock().is_some_and(|at| at.elapsed() < HEAD_START)

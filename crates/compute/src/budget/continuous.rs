@@ -79,7 +79,11 @@ pub(super) fn failure_of_step(
     // A job that will end may hold much that is charged to no account. With no such job, most of the rest is caches.
     let may_waiting_help = others.iter().any(|account| account.spender == Spender::Query)
         || others.iter().map(|account| account.bytes()).sum::<u64>() > limit_bytes / 8;
-    let rest_bytes_max = limit_bytes / if may_waiting_help { 5 } else { 2 };
+    // Other continuous jobs never give up their programs. A load makes no allowance for them, since it would stay too.
+    let is_window = !same_job.iter().any(|account| account.contention.is_loading());
+    let lasting = others.iter().filter(|account| is_window && account.spender == Spender::ContinuousJob);
+    let passing_bytes_max = limit_bytes / if may_waiting_help { 5 } else { 2 };
+    let rest_bytes_max = (passing_bytes_max + lasting.map(|it| it.bytes()).sum::<u64>()).min(limit_bytes / 2);
     (limit_bytes + lacking_bytes - own_bytes > rest_bytes_max)
         .then(|| Failure::Transient("a window waits for memory that other work holds".to_owned()))
 }
