@@ -29,7 +29,7 @@ Only the options in bold were built. The factor of eight by which a key may grow
 | Form | Now |
 | --- | --- |
 | A sum over groups whose weight has no bound, such as a quotient by a joined column that may be zero; a weighted `var` | No value of several groups in that query has an interval |
-| A window's sum of weighted means, or of totals less a joined target | Wider by one whole group |
+| A window's sum or mean of weighted means, or of totals less a joined target | Wider by one whole group |
 | A weighted or filtered sum of groups that is NULL so far | No stop |
 | `HAVING` or a top-k on a sum that is zero in a large group's sampled rows | Stops only if the bound decides it |
 | A top-k whose ranking is not a column | Stops once the ranking is precise or the rows are well apart |
@@ -40,6 +40,7 @@ Only the options in bold were built. The factor of eight by which a key may grow
 
 ## Not done
 
-- `avg`, `stddev` and `lag` over unweighted groups still assume that their frame lacks no group.
-- An `ORDER BY` with no `LIMIT`, by an aggregate that is not selected, may stop in the wrong order.
-- Keys of two different time columns are probed only along the diagonal of a block's bounds.
+- `avg`, `stddev` and `lag` over groups, and an unweighted sum of means, still [assume that their frame lacks no group](bugs/estimates-frame-lacks-a-group.md).
+- An `ORDER BY` with no `LIMIT`, by an aggregate that is not selected, [may stop in the wrong order](bugs/estimates-hidden-order-without-a-limit.md).
+- [An id that grows less than eightfold](bugs/estimates-id-grown-under-eightfold.md) gets no more room.
+- [Keys of two different time columns](bugs/estimates-two-time-columns.md) are probed only along the diagonal of a block's bounds.

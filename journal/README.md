@@ -172,9 +172,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 452 [What a drained record costs](452-what-a-drained-record-costs.md)
 - 453 [Halts and resumptions in the simulator](453-simulating-resumptions.md)
 - 550 [The soak alone, and a sample that keeps up](550-a-sample-that-keeps-up.md)
-- 650 [Room for what estimates lack](650-room-for-what-estimates-lack.md)
 - 551 [Halts, new partitions and restarts under faults](551-halts-growth-and-restarts-under-faults.md)
 - 552 [The drain again, and streams against their goals](552-streams-against-their-goals.md)
+- 650 [Room for what estimates lack](650-room-for-what-estimates-lack.md)
 
 ## Stores and operations
 

@@ -14,3 +14,5 @@
 and no shown row may be able to pass the one before it.
 
 **Cost.** Such a top-k stops later if its ranking is imprecise and the rows are close.
+
+**Still open.** [A sort with no limit](estimates-hidden-order-without-a-limit.md).

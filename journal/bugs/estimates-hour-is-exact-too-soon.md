@@ -14,3 +14,5 @@
 is incomplete and has room for it. See [entry 650](../650-room-for-what-estimates-lack.md).
 
 **Cost.** One more pass over the blocks' bounds for each job. A log with many loose blocks has intervals about as wide as an unsorted one.
+
+**Still open.** [Keys of two time columns](estimates-two-time-columns.md).

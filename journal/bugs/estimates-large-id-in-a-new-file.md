@@ -14,3 +14,5 @@
 largest. The census's ranges of text columns no longer bound what a key adds in that case.
 
 **Cost.** A hash table's update for each inner group of each estimate, until the sample has caught up.
+
+**Still open.** [An id that grows by less](estimates-id-grown-under-eightfold.md).

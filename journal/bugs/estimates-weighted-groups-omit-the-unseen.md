@@ -14,3 +14,5 @@
 [entry 650](../650-room-for-what-estimates-lack.md).
 
 **Cost.** Wider intervals for weighted sums, and none if a weight has no bound. A table that is joined below such a sum is read for its bounds.
+
+**Still open.** [A frame that lacks a group](estimates-frame-lacks-a-group.md).

@@ -16,6 +16,9 @@ type Span = [i64; 2];
 
 const NEVER: Span = [i64::MAX, i64::MIN];
 
+/// A block is *stretched* if it lasts this many times as long as the median one, and as many others start within it.
+const STRETCH: usize = 64;
+
 /// The loose blocks of a scan.
 #[derive(Default)]
 pub(super) struct LooseBlocks {
@@ -50,16 +53,21 @@ impl LooseBlocks {
         let mut by_start = Vec::from_iter((0..count).filter(|&stratum| spans[stratum] != NEVER));
         by_start.sort_unstable_by_key(|&stratum| spans[stratum][0]);
 
+        let bounds = |block| [time(block, 0.0), time(block, 1.0)];
+        let is_stretched = stretch_test(pieces.first_blocks.iter().map(|&block| bounds(block)));
         let mut blocks = Vec::new();
         for (&block, &(length, weight)) in pieces.first_blocks.iter().zip(&pieces.sizes) {
-            let [low, high] = [time(block, 0.0), time(block, 1.0)];
+            let [low, high] = bounds(block);
             let later = &by_start[by_start.partition_point(|&stratum| spans[stratum][0] <= low)..];
             // A block that only spans a quiet night encloses no stratum that other blocks fill.
             let is_misjudged = |&stratum: &usize| {
                 has_whole_block[stratum] && spans[stratum][1] < high
                     || strata.probed_in(block).all(|(found, _)| found != stratum)
             };
-            if later.iter().take_while(|&&stratum| spans[stratum][0] < high).any(is_misjudged) {
+            let encloses_one = later.iter().take_while(|&&stratum| spans[stratum][0] < high).any(is_misjudged);
+            // With a single boundary, as in `t > x`, there is no stratum to enclose.
+            let is_split = strata.probed_in(block).all(|(_, [first, last])| last - first < 1.0);
+            if encloses_one || is_split && is_stretched([low, high]) {
                 let of_each = weight.div_ceil(length.into());
                 blocks.extend((block..block + length).map(|block| (block, [low, high], of_each)));
             }
@@ -89,5 +97,16 @@ impl LooseBlocks {
             started.saturating_sub(total(&highs[..highs.partition_point(|&(high, _)| high < start)]))
         };
         (total(&lows), self.spans.iter().map(within_reach).collect())
+    }
+}
+
+/// A function that says whether a block is [stretched](STRETCH), given the bounds of `all` the blocks. There must be some.
+fn stretch_test(all: impl Iterator<Item = Span>) -> impl Fn(Span) -> bool {
+    let (mut starts, mut durations): (Vec<_>, Vec<_>) = all.map(|[low, high]| (low, high.saturating_sub(low))).unzip();
+    starts.sort_unstable();
+    let median = *durations.select_nth_unstable(starts.len() / 2).1;
+    move |[low, high]| {
+        high.saturating_sub(low) / STRETCH as i64 > median
+            && starts.get(starts.partition_point(|&start| start <= low) + STRETCH).is_some_and(|&start| start < high)
     }
 }

@@ -11,6 +11,7 @@ use firstlight_model::{BlockId, BlockSet, Chunk, Scan};
 
 use super::block_statistics::{BlockStatistics, Role};
 use super::cell::{MIN_BLOCKS_FOR_INTERVALS, MIN_GROUP_SHARE};
+use super::loose_blocks::LooseBlocks;
 use super::strata::Strata;
 use super::take_all::extreme_blocks;
 
@@ -32,17 +33,27 @@ pub fn prioritize_scan(scan: Scan, weight: impl Fn(BlockId) -> u64, statistics: 
         true => extreme_blocks(statistics, &Vec::from_iter(blocks.iter())),
         false => Vec::new(),
     };
-    let pieces = || statistics.pieces(&blocks.minus(&take_all.iter().copied().collect()), &weight);
-    let strata = is_by_time.then(|| Strata::new(&statistics.expressions, &pieces()).ok().flatten()).flatten();
-    let first = strata.filter(|strata| strata.is_by_time).map(|strata| first_chunks(&scan, &take_all, &strata, weight));
+    let pieces = is_by_time.then(|| statistics.pieces(&blocks.minus(&take_all.iter().copied().collect()), &weight));
+    let first = pieces.and_then(|pieces| {
+        let strata = Strata::new(&statistics.expressions, &pieces).ok()?.filter(|strata| strata.is_by_time)?;
+        let loose = LooseBlocks::new(&strata, &statistics.expressions, &pieces).ok()?;
+        Some(first_chunks(&scan, &take_all, &strata, &loose, &weight))
+    });
     // No interval is given before there are enough sampled blocks, so those go ahead of the take-all stratum and give a
     // point estimate meanwhile.
     scan.prioritizing(&first.unwrap_or_default()).with_take_all(take_all, MIN_BLOCKS_FOR_INTERVALS)
 }
 
 /// The chunks to read first: round-robin over the strata, except that no chunk comes later than twice its original
-/// rank, so that a large stratum keeps at least half its usual rate.
-fn first_chunks(scan: &Scan, take_all: &[BlockId], strata: &Strata, weight: impl Fn(BlockId) -> u64) -> Vec<Chunk> {
+/// rank, so that a large stratum keeps at least half its usual rate. A `loose` block is brought forward for no stratum, since its
+/// rows may be in another, whose sample would then have too many such blocks.
+fn first_chunks(
+    scan: &Scan,
+    take_all: &[BlockId],
+    strata: &Strata,
+    loose: &LooseBlocks,
+    weight: impl Fn(BlockId) -> u64,
+) -> Vec<Chunk> {
     // A stratum too small to hold a group that affects precision gets no early blocks.
     let min_weight = MIN_GROUP_SHARE / 2.0 * strata.block_totals().iter().map(|totals| totals.weight).sum::<f64>();
     let mut blocks_left: Vec<u32> =
@@ -61,8 +72,10 @@ fn first_chunks(scan: &Scan, take_all: &[BlockId], strata: &Strata, weight: impl
         for share in strata.shares_of(chunk.block, whole) {
             let (scheduled, blocks_left) = (&mut scheduled[share.stratum], &mut blocks_left[share.stratum]);
             if *blocks_left > 0 {
-                position = position.min(*scheduled * count as f64);
-                *scheduled += share.weight / whole.max(1) as f64;
+                if !loose.contains(chunk.block) {
+                    position = position.min(*scheduled * count as f64);
+                    *scheduled += share.weight / whole.max(1) as f64;
+                }
                 *blocks_left = if *scheduled < WANTED_BLOCKS { *blocks_left - 1 } else { 0 };
                 unfilled_strata -= usize::from(*blocks_left == 0);
             }

@@ -126,12 +126,10 @@ impl Call {
             Ok(bounds.range_of(&self.arguments[0], depth)?.greatest_size())
         };
         let all_rows = path.table_rows().max(1) as f64;
-        let (of_one_row, per_row) = (greatest_with(1.0)?, greatest_with(all_rows)? / all_rows);
-        Ok(match &*self.name {
-            "sum" => [of_one_row, per_row],
-            "var" | "var_pop" => [f64::INFINITY; 2],
-            // A group like the others hardly moves their mean, and a large one moves it by less than their sum.
-            _ => [0.0, per_row],
-        })
+        let (per_row, some_rows) = (greatest_with(all_rows)? / all_rows, all_rows.sqrt().ceil());
+        // An argument may rise fastest in a group's first rows, as `CASE WHEN n > 1 THEN price END` does.
+        let per_group = greatest_with(1.0)?.max(greatest_with(some_rows)? - some_rows * per_row);
+        // A group moves a mean or a deviation by less than it does a sum.
+        Ok(if matches!(&*self.name, "var" | "var_pop") { [f64::INFINITY; 2] } else { [per_group, per_row] })
     }
 }
