@@ -11,7 +11,7 @@
 **Cause.** The guard asked etcd only on routes whose least role is `administrator`. Other handlers had to remember to, and three did not. The PostgreSQL port never asked.
 
 **Fix.** `http/confirming.rs` confirms the token of every request whose method is not safe, except `/v1/explain`: before its handler starts, and again
-before the handler sees the end of the body. The checks in the handlers are gone. The PostgreSQL port confirms before each change and each commit.
+before the handler sees the end of the body. The checks in the handlers are gone. The PostgreSQL port confirms before each query, each change and each commit.
 
 A fresh read for each request was the first design. It would have undone the relays, which exist so that batches of records do not each read etcd. So one read
 confirms a token for half a second, and a revocation is answered only after that long. Buffering the body in the guard, as administrators' routes did, would have

@@ -17,7 +17,7 @@ from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.files import SMALL
 from support.processes import wait_until
-from support.scans import answer
+from support.scans import answer, create
 
 STATEMENTS = [
     "CREATE TABLE made AS SELECT 1 AS n",
@@ -111,3 +111,41 @@ def test_no_statement_and_no_commit_of_an_open_session_changes_anything(leaver):
                 session.execute(statement)
     assert answer(cluster.api, "FROM all_goals") == [{"n": 1}]
     assert {table["name"] for table in cluster.api.json("GET", "/v1/tables")} == {"goals", "all_goals"}
+
+
+def test_an_open_session_starts_no_job(leaver):
+    cluster, api, revoke = leaver
+    with psycopg.connect(cluster.nodes[0].postgres, password=api.token, autocommit=True) as session:
+        revoke()
+        with pytest.raises(psycopg.errors.InvalidPassword, match="revoked"):
+            session.execute("SELECT sum(n) FROM goals")
+
+
+@pytest.mark.parametrize("guard", ["revoked", "read-only"])
+def test_no_change_passes_for_a_query(leaver, guard):
+    cluster, api, revoke = leaver
+    with psycopg.connect(cluster.nodes[0].postgres, password=api.token, autocommit=True) as session:
+        if guard == "revoked":
+            revoke()
+        else:
+            session.execute("SET default_transaction_read_only = on")
+        for before in ("\N{NO-BREAK SPACE}", "\N{EM SPACE}", "public.", "pg_catalog."):
+            with pytest.raises(psycopg.Error):
+                session.execute(f"{before}CREATE OR REPLACE TABLE goals AS SELECT 2 AS n")
+            assert answer(cluster.api, "FROM goals") == [{"n": 1}]
+
+
+def test_the_sender_of_a_large_batch_is_told_that_its_token_cannot_be_confirmed(tmp_path):
+    with running_etcd(tmp_path / "etcd") as etcd:
+        link = Link(int(etcd.endpoints.rsplit(":", 1)[1]))
+        with link.listener, running_cluster(Firstlight(), tmp_path, etcd=link.url, nodes=1, **SMALL) as cluster:
+            create(cluster.api)
+            sender = cluster.api.json("POST", "/v1/tokens", {"user": "scanner", "role": "ingest"})
+            api = replace(cluster.api, token=sender["token"])
+            api.json("GET", "/v1/me")
+            cluster.sql("SELECT 1")
+            link.cut()
+            with pytest.raises(RefusedError) as refusal:
+                api.json("POST", "/v1/streams/scans/records", b'{"depot": "%s"}\n' % (b"D" * 1000) * 12_000)
+            link.is_up = True
+            assert refusal.value.status == 503

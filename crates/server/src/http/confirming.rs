@@ -10,12 +10,12 @@ use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use hyper::body::{Frame, SizeHint};
 use tokio::sync::oneshot;
 
-use crate::auth::Caller;
+use crate::auth::{Caller, Unconfirmed};
 use crate::refusal::Refused;
 
 /// Runs a request's handler, unless the request may change something and the caller's token is revoked.
@@ -23,7 +23,14 @@ pub(super) async fn run_confirmed(caller: Caller, request: Request, next: Next) 
     if request.method().is_safe() || request.uri().path() == "/v1/explain" {
         return Ok(next.run(request).await);
     }
-    caller.confirm().await?;
+    if let Err(unconfirmed) = caller.confirm().await {
+        if matches!(unconfirmed, Unconfirmed::Unreachable(_)) {
+            // A sender that is still writing its body would get a broken pipe in place of the reply.
+            let mut pieces = request.into_body().into_data_stream();
+            while let Some(Ok(_)) = pieces.next().await {}
+        }
+        return Err(unconfirmed.into());
+    }
     let (refuse, refused) = oneshot::channel();
     let confirmed = async move {
         if let Err(refusal) = caller.confirm().await {

@@ -4,7 +4,7 @@
 //! job: a cancel, an error, or the end of the transaction or of the connection.
 
 use firstlight_model::api::Submission;
-use firstlight_sql::Description;
+use firstlight_sql::{CatalogStatement, Description};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -239,6 +239,8 @@ impl Session<'_> {
         let user = &self.caller.user;
         let rows = match portal.kind {
             StatementKind::Query => {
+                refuse_change(&portal.bound.sql)?;
+                self.caller.confirm().await?;
                 let (bound, options) = (portal.bound.clone(), self.settings.job_options());
                 let answer = JobAnswer::start(runner, user.clone(), bound, options, described);
                 return Ok(RowSource::Job(Box::new(self.unless_cancelled(answer).await?)));
@@ -327,5 +329,18 @@ impl Portal {
             source: None,
             holding: None,
         })
+    }
+}
+
+/// The engine skips more before a statement than PostgreSQL does, such as a no-break space. A change that ran as a query
+/// would escape its transaction.
+fn refuse_change(sql: &str) -> Result<()> {
+    use CatalogStatement::{Create, Drop, Rename};
+    match CatalogStatement::may_be(sql).then(|| CatalogStatement::parse(sql)) {
+        Some(Ok(Create { .. } | Drop { .. } | Rename { .. })) => {
+            let why = "Syntax error: remove what is before the statement's first word, such as a no-break space";
+            Err(Error::new(code::SYNTAX_ERROR, why))
+        }
+        _ => Ok(()),
     }
 }
