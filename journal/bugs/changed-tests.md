@@ -213,10 +213,10 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/chaos`: the nemesis demanded progress only of the last 60 requests, during a fault and after it, and the porter looked only at their outputs. All three now also take every older request whose client still waits (`Record.watched`). That only adds demands. Second reader, by reading: stricter.
 - `crates/compute/src/runs/tests/run_sets.rs::a_long_compaction_is_made_in_steps_and_may_be_cut_short` needs a merge of 64 runs, and [larger pages](../530-five-nodes-on-two-cores.md) leave its 8 MiB a fan-in of 16. Its memory, rows and keys are all four times as large, which gives the same fan-in and number of steps as before. Its assertions are unchanged. Second reader, by reading: as strict. A page, a step and the data all grow fourfold.
 - `tests/faults/test_resumed_streams.py::test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys` now shares its set-up with two new tests. Second reader: as strict, with the same steps and demands.
-- `tests/streams/test_sinks.py::error_of` waited for a sink's error, and then read it again. A full run failed when the sink rightly recovered between the two reads. It now returns the error that it saw, and every demand is the same. Awaiting a second reader.
-- `tests/sql/test_refused_forms.py`: any failed assertion passed for the known refusal, wrong rows too. Each case now names its own refusal. Awaiting a second reader.
-- `tests/external/test_hdfs_changes.py`, case `one_of_many`: it ran `table wait` before its query, so the first query after the change was unchecked. That query must now have the new rows, or the old ones with an `as_of` from before the change. The same file's test of an open file had also come to accept its folder, with a warning that names the file, where it once demanded a refusal. Awaiting a second reader.
-- `tests/sql/test_changing_folders.py::test_a_damaged_index_is_made_again`, as the tester wrote it, failed by reading a subfolder of `indexes/` as a file. It now damages the files. Awaiting a second reader.
-- `tests/audit` had come to accept more in five places. Each resubmit after `build_changed` is now noted, and needs an upgrade at that time and a documented cause, in both recorders. P43 is judged by the lateness in force, and by the shorter only around a change. A stop may have values so far only in the columns that its query lists. The stream's table is read with `*`, and must have just its columns. Awaiting a second reader.
+- `tests/streams/test_sinks.py::error_of` waited for a sink's error, and then read it again. A full run failed when the sink rightly recovered between the two reads. It now returns the error that it saw, and every demand is the same. Second reader, by reading: as strict; an empty error no longer ends the wait.
+- `tests/sql/test_refused_forms.py`: any failed assertion passed for the known refusal, wrong rows too. Each case now names its own refusal. Second reader, by running: stricter. No pattern can match the message of wrong rows.
+- `tests/external/test_hdfs_changes.py`, case `one_of_many`: it ran `table wait` before its query, so the first query after the change was unchecked. That query must now have the new rows, or the old ones with an `as_of` from before the change. The same file's test of an open file had also come to accept its folder, with a warning that names the file, where it once demanded a refusal. Second reader, by reading: stricter than with the wait alone, since an old answer must now say that it is old. For the open file, the exact rows, the warning and the refusal of the file itself are all demanded, so no partial file can pass.
+- `tests/sql/test_changing_folders.py::test_a_damaged_index_is_made_again`, as the tester wrote it, failed by reading a subfolder of `indexes/` as a file. It now damages the files. Second reader, by reading: agreed. The old test never reached its query, and the demand is the same.
+- `tests/audit` had come to accept more in five places. Each resubmit after `build_changed` is now noted, and needs an upgrade at that time and a documented cause, in both recorders. P43 is judged by the lateness in force, and by the shorter only around a change. A stop may have values so far only in the columns that its query lists. The stream's table is read with `*`, and must have just its columns. Second reader, by reading: stricter in all five. Two allowances remain. The batch recorder excuses any resubmit during a roll to the other build, without asking its cause. A percentile may be a value so far at a stop even on a sampled table.
 - `tests/faults/test_handover.py` and `tests/audit/migration.py` wait for the upgrade to format 6, not 5. Second reader, by reading: as strict.
-- `tests/sql/test_mixed_zones.py::test_the_older_files_decide_whatever_their_names` demanded UTC's hour of an instant in New York, which is wrong. It demands those rows in UTC, and in New York the older file's row and a refusal of both. Awaiting a second reader.
+- `tests/sql/test_mixed_zones.py::test_the_older_files_decide_whatever_their_names` demanded UTC's hour of an instant in New York, which is wrong. It demands those rows in UTC, and in New York the older file's row and a refusal of both. Second reader, by reading: agreed. 11:00 UTC is not hour 11 in New York, and the old rows and warnings are still demanded in UTC.
