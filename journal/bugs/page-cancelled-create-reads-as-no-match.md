@@ -4,7 +4,7 @@
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
-- **Tests:** none yet
+- **Tests:** `tests/api/test_web_work.py::test_a_cancelled_create_table_does_not_read_as_a_query_with_no_match`
 
 **How it showed.** It did not say that no table was made.
 

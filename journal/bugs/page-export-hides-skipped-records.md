@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
-- **Tests:** none yet
+- **Tests:** `tests/api/test_web_claims.py::test_a_download_says_if_records_were_skipped`
 
 **How it showed.** The card said so, but the file was a plain `JOB-exact.csv`.
 

@@ -4,7 +4,7 @@
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
-- **Tests:** none yet
+- **Tests:** `tests/api/test_web_work.py::test_a_query_cancels_no_create_table`
 
 **How it showed.** The table was never made.
 

@@ -4,7 +4,7 @@
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
-- **Tests:** none yet
+- **Tests:** `tests/api/test_web_work.py::test_a_saved_query_is_there_at_every_node`
 
 **How it showed.** The link that Share gives had none of them, and nothing said why.
 

@@ -4,9 +4,9 @@
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
-- **Tests:** none yet
+- **Tests:** `tests/api/test_web_work.py::test_an_uploads_error_names_the_users_file`
 
-**How it showed.** They name `upload.csv`, advise options that the page lacks, and do not say that the old table was kept.
+**How it showed.** They name `upload.csv`, advise options that the page lacks, and do not say that the old table was kept. Only the name has a test.
 
 **Cause.** Not traced.
 

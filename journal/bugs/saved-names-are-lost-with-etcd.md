@@ -4,7 +4,7 @@
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a review of the documents
-- **Tests:** none yet
+- **Tests:** `tests/faults/test_reliance_on_etcd.py::test_what_was_saved_keeps_its_name`
 
 **How it showed.** [The recovery guide](../../docs/recovery.md) admits it.
 

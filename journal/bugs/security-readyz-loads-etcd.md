@@ -4,7 +4,7 @@
 - **Class:** 4
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a review of the code
-- **Tests:** none yet
+- **Tests:** `tests/faults/test_reliance_on_etcd.py::test_a_caller_with_no_token_cannot_load_etcd`
 
 **How it showed.** By reading.
 

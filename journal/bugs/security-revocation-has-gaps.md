@@ -4,9 +4,9 @@
 - **Class:** 4
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a review of the documents
-- **Tests:** none yet
+- **Tests:** `tests/faults/test_reliance_on_etcd.py::test_no_node_serves_a_revoked_token`
 
-**How it showed.** [The guide to security](../../docs/security.md) admits it.
+**How it showed.** [The guide to security](../../docs/security.md) admits it. Only the reads have a test.
 
 **Cause.** Reads are checked against the node's own copy of the tokens. (By reading.)
 

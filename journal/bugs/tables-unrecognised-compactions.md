@@ -4,9 +4,9 @@
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a review of the documents
-- **Tests:** none yet
+- **Tests:** `tests/sql/test_unrecognised_compactions.py::test_a_compaction_that_is_under_way_doubles_no_row`
 
-**How it showed.** [The guide to tables](../../docs/tables.md#compactions) admits it.
+**How it showed.** [The guide to tables](../../docs/tables.md#compactions) admits it. The large partition has no test.
 
 **Cause.** A compaction is recognised by guesses, each of which has limits. (By reading.)
 

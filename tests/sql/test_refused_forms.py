@@ -6,9 +6,9 @@ from support.bugs import known_bug
 from support.judge import cases
 
 
-def refused(sql: str, refusal: str):
+def refused(sql: str, refusal: str, entry: str = "sql-rare-forms-refused"):
     """Only this refusal is the known bug. Wrong rows, or another error, fail the test."""
-    return pytest.param(sql, marks=known_bug("sql-rare-forms-refused", match=refusal))
+    return pytest.param(sql, marks=known_bug(entry, match=refusal))
 
 
 @cases(
@@ -39,4 +39,28 @@ def refused(sql: str, refusal: str):
     alias_beside_star=refused("SELECT DISTINCT -k AS x, t.* FROM t ORDER BY -k, id", "which would be ambiguous"),
 )
 def test_a_valid_query_is_answered(judge, sql):
+    judge.check(sql)
+
+
+def lacking(sql: str, refusal: str):
+    return refused(sql, refusal, "sql-more-forms-refused")
+
+
+NATURAL = "SELECT id FROM t NATURAL JOIN (SELECT k FROM u) a NATURAL JOIN (SELECT k FROM u) b"
+
+
+@cases(
+    sliding_distinct_sum=lacking(
+        "SELECT id, sum(DISTINCT x::DOUBLE) OVER (ORDER BY id ROWS 2 PRECEDING) FROM t", "only supported for Int64"
+    ),
+    sliding_string_agg=lacking(
+        "SELECT id, string_agg(s, ',') OVER (ORDER BY id ROWS 2 PRECEDING) FROM t", "a frame whose start moves"
+    ),
+    third_natural_join=lacking(f"{NATURAL} NATURAL JOIN (SELECT k FROM u) c", "Ambiguous reference"),
+    key_of_two_natural_joins=lacking(NATURAL.replace("SELECT id", "SELECT k"), "Ambiguous reference"),
+    control_sliding_sum="SELECT id, sum(x::DOUBLE) OVER (ORDER BY id ROWS 2 PRECEDING) FROM t",
+    control_growing_string_agg="SELECT id, string_agg(s, ',') OVER (ORDER BY id) FROM t",
+    control_second_natural_join=NATURAL,
+)
+def test_sliding_aggregates_and_natural_joins_are_answered(judge, sql):
     judge.check(sql)

@@ -72,6 +72,9 @@ class Tab:
             self.page.get_by_role("link", name=name, exact=True)
         ).first.click()
 
+    def upload(self, name: str, content: bytes) -> None:
+        self.page.locator("input[type=file]").set_input_files({"name": name, "mimeType": "text/csv", "buffer": content})
+
     def wait_for(self, text) -> None:
         expect(self.page.get_by_text(text).first).to_be_visible()
 
