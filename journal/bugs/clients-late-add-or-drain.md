@@ -10,4 +10,4 @@
 
 **Cause.** These requests name no id. (By reading.)
 
-**Tried.** Nothing yet.
+**Tried.** A stalled add that a second attempt had replaced did not bring back the table once it was dropped. No other order was tried.

@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a review of the documents
-- **Tests:** none yet
+- **Tests:** `tests/external/test_topic_sinks.py::test_no_window_is_committed_twice_though_kafka_forgets_the_offset`
 
 **How it showed.** [The guarantees](../../docs/guarantees.md) list it as an assumption.
 

@@ -5,13 +5,16 @@ import os
 import signal
 
 import pytest
+from confluent_kafka.admin import AdminClient
 
 from support import scans
 from support.api import RefusedError
+from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.kafka import read_topic, running_kafka
 from support.live_stream import SECONDS, record, send, stream
 from support.processes import freeze, kill, wait_until
+from support.refusable import trigger
 
 FIRST_S = 1_000_000_000
 COUNT = f"SELECT count(*) AS n FROM {SECONDS}"
@@ -116,3 +119,31 @@ def test_a_large_window_is_several_messages_and_a_missing_topic_is_refused(tmp_p
             (f"{job}-1-{part}", part, 6) for part in range(1, 7)
         ]
         assert [row["id"] for _, it in found for row in it["rows"]] == list(range(3000))
+
+
+@trigger("offset-forgotten")
+@known_bug("sinks-forgotten-offset-repeats-a-window", match=r"the topic has \[1, 2, 3, 4, (\d+, )*1, 2")
+def test_no_window_is_committed_twice_though_kafka_forgets_the_offset(tmp_path, kafka, triggered):
+    """The cursor is put back as by a crash after a commit. Deleting the group stands for a week's wait."""
+    topic = f"forgotten-{triggered}"
+    with running_etcd(tmp_path / "etcd") as etcd:
+        options = {"nodes": 1, "kafka": kafka.addresses, "etcd": etcd.endpoints}
+        with stream(tmp_path, "1s", options, partitions=1) as cluster:
+            cluster.api.submit(COUNT, name="counts", since="start")
+            create(cluster, kafka, topic, "counts")
+            (key,) = (key.encode() for key in etcd.stored_keys() if "/sink_cursors/" in key)
+            at_the_start = etcd.entries()[key]
+            send_seconds(cluster.api, range(8))
+            # These are all the closed windows, so no transaction is open at the stop.
+            await_delivered(cluster.api, 6)
+            committed(kafka, topic, 6)
+            cluster.down()
+            etcd.put({key: at_the_start})
+            admin = AdminClient({"bootstrap.servers": kafka.addresses})
+            for group in admin.list_consumer_groups().result().valid if triggered else []:
+                admin.delete_consumer_groups([group.group_id])[group.group_id].result()
+            cluster.up()
+            send_seconds(cluster.api, range(8, 16))
+            await_delivered(cluster.api, 12)
+            numbers = [window["seq"] for _, window in committed(kafka, topic, 12)]
+            assert numbers == list(range(1, len(numbers) + 1)), f"the topic has {numbers}"
