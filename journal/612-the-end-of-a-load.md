@@ -8,7 +8,8 @@
 | Stay at the front | Not built. A file of sparse records in one batch would keep half of its windows open. |
 | The least of the last few records | Not built. It is the safest, but the manual and three tests have an evenly spaced load reach its last record. |
 | From there, steps of at most the lateness plus the shortest recent spacing | Failed an existing test: one pair of equal times made the spacing zero. |
-| The same, with the lower quartile of the last 15 spacings | Chosen. |
+| The same, with the lower quartile of the last 15 spacings | Failed a test of sinks in a full run: a last record 6 s on no longer closed the load's windows. |
+| The same, plus the 5 s that the front allows for a pause | Chosen. |
 
 A record that is misdated by less than that step can still make records late that follow it more closely than usual.
 

@@ -14,3 +14,6 @@
 covers patterns that are folded to a constant. In `SIMILAR TO`, as in `LIKE`, a backslash is an ordinary character, so that is unchanged.
 
 **Cost.** A pattern that comes from a column is copied once more. A stored continuous query keeps the old meaning, and says so.
+
+**A fault of the first fix.** It parsed a pattern that differs by row once for each row, and a full run failed `test_isolation.py`: the node used over 2 s of CPU after a
+cancel, where `6bb287f8` used 0.1 to 0.3. Only a constant can become a `LIKE`, so only a single value is now parsed.

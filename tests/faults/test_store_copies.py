@@ -143,7 +143,7 @@ def test_a_query_that_has_lost_its_running_totals_goes_on_or_fails(cluster, case
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes", match="is gone")
+@known_bug("store-old-copy-takes-writes", match="cannot list .*/saved/")
 def test_what_is_saved_during_a_visit_of_an_old_copy_of_the_store_is_kept_or_refused(cluster, case):
     api = cluster.api
     cluster.sql("CREATE TABLE goals AS SELECT 1 AS n")

@@ -32,6 +32,10 @@ fn protect(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     {
         // An empty group matches anywhere, and no `LIKE` stands for a pattern that has one.
         let function = kernel("unlike_like", DataType::Utf8, |patterns| {
+            // Only a constant is made a `LIKE`, and parsing a pattern for each row would keep a thread for seconds.
+            if patterns[0].len() > 1 {
+                return Ok(patterns[0].clone());
+            }
             let protect = |pattern| format!("{}{pattern}", if matches_a_backslash(pattern) { "()" } else { "" });
             Ok(Arc::new(StringArray::from_iter(patterns[0].as_string::<i32>().iter().map(|it| it.map(protect)))))
         });
