@@ -19,6 +19,9 @@ If an input went before the output was seen, or the output has only some of the 
 Equations as they are found all name the oldest files, since those are the ones taken. A rolling compactor's would have depended on each other for ever. Each is therefore rewritten in terms of earlier outputs,
 which makes a chain that can be forgotten from its start.
 
+The first version [settled the choice before it had examined the new files](bugs/tables-unseen-steps-of-a-compaction.md), and [refused any file that had grown](bugs/tables-grown-file-of-a-compaction.md).
+Its random tests checked the table after each step, so they never met two steps at once.
+
 Their files are known by a digest of their bytes. Inodes would do for a `chmod` or a rename on a disk, but not for a restore, nor in S3.
 
 ## Where the same bytes have two meanings

@@ -217,5 +217,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_refused_forms.py`: any failed assertion passed for the known refusal, wrong rows too. Each case now names its own refusal. Awaiting a second reader.
 - `tests/external/test_hdfs_changes.py`, case `one_of_many`: it ran `table wait` before its query, so the first query after the change was unchecked. That query must now have the new rows, or the old ones with an `as_of` from before the change. The same file's test of an open file had also come to accept its folder, with a warning that names the file, where it once demanded a refusal. Awaiting a second reader.
 - `tests/sql/test_changing_folders.py::test_a_damaged_index_is_made_again`, as the tester wrote it, failed by reading a subfolder of `indexes/` as a file. It now damages the files. Awaiting a second reader.
-- `tests/programs/test_lost_scratch.py::test_a_python_job_outlives_one_killing_of_a_nodes_workers`: its second case got the first one's module, whose file had been deleted. Each now imports its own, and demands the same. Awaiting a second reader.
+- `tests/programs/test_lost_scratch.py::test_a_python_job_outlives_one_killing_of_a_nodes_workers`: its second case got the first one's module, whose file had been deleted. Each now imports its own, and demands the same. Second reader, by reading: as strict. The job, the kills and the assertions are unchanged.
+- `tests/sql/test_compaction_histories.py::test_an_input_that_grows_after_it_was_merged_is_refused_once_the_other_is_gone` demanded a refusal as soon as the input grew. It now demands the right answer there, and the refusal once the other input is gone. Awaiting a second reader.
 - `tests/audit` had come to accept more in five places. Each resubmit after `build_changed` is now noted, and needs an upgrade at that time and a documented cause, in both recorders. P43 is judged by the lateness in force, and by the shorter only around a change. A stop may have values so far only in the columns that its query lists. The stream's table is read with `*`, and must have just its columns. Awaiting a second reader.

@@ -11,8 +11,8 @@
 **Cause.** A name that vanished during the walk was skipped, and the listing was repeated only for files that the table already had.
 
 **Fix.** A listing on a disk [reads again each folder that changed meanwhile](../601-choosing-a-folders-files-together.md#listing), for
-polls, snapshots and programs' inputs alike. On HDFS, and for over 1,000 keys in S3, a listing takes several requests, and by reading it can
-still miss a new file that is moved between them.
+polls, snapshots and programs' inputs alike. On HDFS, and for over 1,000 keys in S3, a listing takes several requests, and it can
+[still miss](tables-store-listing-misses-a-moved-file.md) a new file that is moved between them.
 
 **Cost.** Two more `stat` calls a folder. One that has just changed is read again until it has been still for 10 ms, or 64 times. While
 files keep leaving it, that may take a second. Not measured.

@@ -11,4 +11,4 @@
 **Cause.** Any failure to read the former index was taken for its absence.
 
 **Fix.** A failure that may pass now fails the add. Only an index that is lost or damaged is done without, and its compactions are then
-still forgotten.
+[still forgotten](tables-lost-index-forgets-compactions.md).

@@ -4,9 +4,10 @@
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a review of the documents
-- **Tests:** none yet
+- **Tests:** `tests/sql/test_unsettled_folders.py::test_a_compaction_whose_rows_are_all_the_same`
 
-**How it showed.** [The guide to tables](../../docs/tables.md#compactions) admits it.
+**How it showed.** [The guide to tables](../../docs/tables.md#compactions) admits it. The same goes for an input that is restored after all were deleted, and
+an output whose rows are all the same, which is the price of [not hiding such an append](tables-new-rows-pass-for-a-compaction.md).
 
 **Cause.** A compaction is recognised by guesses, each of which has limits. (By reading.)
 

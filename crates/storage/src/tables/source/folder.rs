@@ -48,7 +48,7 @@ pub(super) struct FolderSource {
 }
 
 /// What a snapshot makes of a listing.
-#[derive(Default)]
+#[derive(PartialEq)]
 struct Selection {
     /// The listed files that the table is to have, in order.
     taken: Vec<FileEntry>,
@@ -165,41 +165,46 @@ impl Comparison<'_> {
         let unfinished_paths = paths_of(&unfinished);
         new.retain(|file| has_data(file) && !unfinished_paths.contains(file.path.as_str()));
         ledger.recognise(&new)?;
+        new.retain(|file| !ledger.knows(file));
 
-        let mut selection = self.select(&unfinished, &mut ledger)?;
         let reusable = self.previous.filter(|it| it.definition().reads_like(self.definition) && !it.is_outdated());
+        // In a first version each file is compared with every other, which only a small table can afford.
+        let takes_all =
+            self.previous.is_none() && (self.occasion == Occasion::Reset || self.listed.len() > CHEAP_FILES_MAX);
+        let mut drafted = None;
+        if !takes_all && !new.is_empty() {
+            // Only an index of the new files can show that they are compactions, alone or with outputs that came earlier.
+            let mut draft = ledger.draft();
+            let selection = self.with_parts(self.select(&unfinished, &mut draft)?, &draft);
+            let table = self.build(reusable, &selection)?;
+            ledger.extend(&compaction::find(self.previous, &table, &draft)?);
+            drafted = Some((table, selection));
+        }
+        ledger.settle()?;
+        let selection = self.select(&unfinished, &mut ledger)?;
         if let Some(unchanged) =
             reusable.filter(|it| self.occasion != Occasion::Add && selection.is_indexed_by(&it.index))
         {
             return Ok((unchanged.clone(), selection));
         }
-        let mut table = self.build(reusable, &selection)?;
-        // In a first version each file is compared with every other, which only a small table can afford.
-        if self.previous.is_none() && (self.occasion == Occasion::Reset || self.listed.len() > CHEAP_FILES_MAX) {
-            return Ok((table, selection));
-        }
-        if new.iter().any(|file| !ledger.knows(file)) {
-            // Only an index of the new files can show that they are compactions, alone or with outputs that came earlier.
-            let with_parts = self.with_parts(&selection, &ledger).map(|it| self.build(reusable, &it)).transpose()?;
-            let found = compaction::find(self.previous, with_parts.as_ref().unwrap_or(&table), &ledger)?;
-            if !found.is_empty() {
-                found.iter().for_each(|compaction| ledger.add(compaction));
-                selection = self.select(&unfinished, &mut ledger)?;
-                table = self.build(reusable, &selection)?;
-            }
-        }
+        let table = match drafted {
+            Some((table, drafted)) if drafted == selection => table,
+            _ => self.build(reusable, &selection)?,
+        };
         if let Some(previous) = self.previous.filter(|it| self.occasion != Occasion::Add && !it.is_outdated()) {
             refuse_other_reading(previous, &table)?;
         }
         Ok((table, selection))
     }
 
-    /// The same selection with the ledger's [parts](Ledger::parts) taken too, if it has any.
-    fn with_parts(&self, selection: &Selection, ledger: &Ledger) -> Option<Selection> {
-        ledger.parts().next()?;
+    /// The same selection with the ledger's [parts](Ledger::parts) taken too.
+    fn with_parts(&self, selection: Selection, ledger: &Ledger) -> Selection {
+        if ledger.parts().next().is_none() {
+            return selection;
+        }
         let wanted = HashSet::<_>::from_iter(selection.taken.iter().chain(ledger.parts()));
         let taken = self.listed.iter().filter(|file| wanted.contains(file)).cloned().collect();
-        Some(Selection { taken, lost: selection.lost.clone(), ..Selection::default() })
+        Selection { taken, ..selection }
     }
 
     fn previous_files(&self) -> impl Iterator<Item = &FileEntry> {
@@ -224,7 +229,6 @@ impl Comparison<'_> {
     }
 
     fn select(&self, unfinished: &[FileEntry], ledger: &mut Ledger) -> Result<Selection, Failure> {
-        ledger.settle()?;
         let (compactions, listed) = (ledger.unfinished_compactions()?, HashSet::<_>::from_iter(self.listed));
         let (mut left_out, is_replaced) = (HashSet::<_>::from_iter(ledger.left_out()), ledger.replaced());
         let duplicates = self.listed.iter().filter(|file| left_out.contains(file)).cloned().collect();
@@ -232,9 +236,11 @@ impl Comparison<'_> {
         let mut taken = Vec::from_iter(self.listed.iter().filter(|file| !left_out.contains(file)).cloned());
 
         let (taken_paths, rewritten_paths) = (paths_of(taken.iter().filter(|it| has_data(it))), paths_of(unfinished));
+        // Adding the table again is the remedy for a file that stays open, unless that would leave nothing.
+        let awaits_rewrites = self.occasion != Occasion::Add || taken_paths.is_empty();
         let is_lost = |file: &&FileEntry| {
             let is_missing = has_data(file) && !listed.contains(file) && !taken_paths.contains(file.path.as_str());
-            let is_rewritten = rewritten_paths.contains(file.path.as_str());
+            let is_rewritten = awaits_rewrites && rewritten_paths.contains(file.path.as_str());
             is_missing && !is_replaced(file) && (!self.occasion.accepts_removals() || is_rewritten)
         };
         let lost = Vec::from_iter(self.previous_files().filter(is_lost).cloned());

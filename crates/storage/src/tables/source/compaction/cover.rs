@@ -75,12 +75,18 @@ impl Cover {
         self.relations.push(new);
     }
 
+    /// Replaces the taken files that are gone, in each group that allows it. Fails with a file of one that does not.
+    pub(super) fn replace_gone(&mut self) -> Result<(), usize> {
+        let (parts, mut outcome) = (Vec::from_iter(self.parts()), Ok(()));
+        for (files, relations) in self.groups() {
+            outcome = outcome.and(self.settle_group(&files, &relations, &parts));
+        }
+        outcome
+    }
+
     /// Replaces or drops the taken files that are gone. Fails with a file that can be neither taken nor left out.
     pub(super) fn settle(&mut self) -> Result<(), usize> {
-        let parts = Vec::from_iter(self.parts());
-        for (files, relations) in self.groups() {
-            self.settle_group(&files, &relations, &parts)?;
-        }
+        self.replace_gone()?;
         for (is_taken, &presence) in self.is_taken.iter_mut().zip(&self.presence) {
             *is_taken &= presence != Presence::Gone;
         }
@@ -104,9 +110,10 @@ impl Cover {
         self.presence[file] == Presence::There && !self.is_taken[file]
     }
 
-    /// Marks the files whose rows are all in taken ones.
+    /// Marks the files whose rows are all in taken ones that are not gone.
     pub(super) fn covered_by_taken(&self) -> Vec<bool> {
-        self.covered(self.is_taken.clone(), &Vec::from_iter(0..self.relations.len()))
+        let is_held = self.is_taken.iter().zip(&self.presence).map(|(&is_taken, &it)| is_taken && it != Presence::Gone);
+        self.covered(is_held.collect(), &Vec::from_iter(0..self.relations.len()))
     }
 
     /// The files that are left out because others have their rows and more.

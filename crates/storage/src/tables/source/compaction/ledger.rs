@@ -41,9 +41,19 @@ impl Compaction {
     pub(super) fn partial(inputs: Vec<FileEntry>, output: FileEntry) -> Compaction {
         Compaction { is_partial: true, ..Compaction::whole(inputs, vec![output]) }
     }
+
+    /// A file that has grown is a compaction of its `former` self and of its new rows. An entry of no size stands for those.
+    pub(super) fn growth(former: FileEntry, grown: FileEntry) -> Compaction {
+        Compaction::whole(vec![former, FileEntry { size_bytes: 0, ..grown.clone() }], vec![grown])
+    }
+}
+
+fn stands_for_new_rows(entry: &FileEntry) -> bool {
+    entry.size_bytes == 0
 }
 
 /// The compactions, as they stand at one listing.
+#[derive(Clone)]
 pub struct Ledger<'a> {
     folder: &'a Folder,
     listed: HashSet<&'a FileEntry>,
@@ -136,28 +146,64 @@ impl<'a> Ledger<'a> {
                 *presence = Presence::Gone;
             }
         }
-        self.refuse_appended(new)
-    }
-
-    /// Fails if a file has grown whose earlier rows are in other files too.
-    fn refuse_appended(&self, new: &[&FileEntry]) -> Result<(), Failure> {
-        let by_path = HashMap::<_, _>::from_iter(self.files.iter().map(|known| (&known.0.path, known)));
-        for &file in new {
-            if let Some((former, Some(digest))) = by_path.get(&file.path)
-                && former.size_bytes < file.size_bytes
-                && self.left_out().next().is_some()
-                && digest_of(self.folder, file, former.size_bytes)? == *digest
-            {
-                return Err(self.overlap(file));
-            }
-        }
         Ok(())
     }
 
-    /// Adds a compaction that has just been found, and leaves out its outputs.
-    pub fn add(&mut self, compaction: &Compaction) {
-        let relation = self.relation(compaction, |_| true);
-        self.cover.add(relation);
+    /// The longest of a compaction's files that had the name of a new `file`, and whose bytes that starts with. A small
+    /// one counts only if it is the `latest` that the table had under that name.
+    pub(super) fn former_self(
+        &self,
+        file: &FileEntry,
+        latest: Option<&FileEntry>,
+    ) -> Result<Option<FileEntry>, Failure> {
+        let may_be = |it: &FileEntry| it.size_bytes >= UNIQUE_BYTES_MIN || Some(it) == latest;
+        let namesakes = self.files.iter().filter(|(it, _)| it.path == file.path && it.size_bytes < file.size_bytes);
+        let mut namesakes = Vec::from_iter(namesakes.filter(|(it, digest)| digest.is_some() && may_be(it)));
+        namesakes.sort_by_key(|(it, _)| it.size_bytes);
+        for (former, digest) in namesakes.into_iter().rev() {
+            if Some(digest_of(self.folder, file, former.size_bytes)?) == *digest {
+                return Ok(Some(former.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A choice of files to compare new ones with. It never fails, since a new file may be just what completes it.
+    pub fn draft(&self) -> Ledger<'a> {
+        let mut draft = self.clone();
+        _ = draft.cover.replace_gone();
+        draft
+    }
+
+    /// Adds the compactions that were `found` with the [draft](Ledger::draft).
+    pub fn extend(&mut self, found: &[Compaction]) {
+        found.iter().filter(|it| !it.is_partial).for_each(|it| self.add(it));
+        // A part may be a file that a swap takes, so it is left out after them. `settle` reports any failure.
+        _ = self.cover.replace_gone();
+        found.iter().filter(|it| it.is_partial).for_each(|it| self.add(it));
+    }
+
+    /// Adds a compaction, and leaves out its outputs.
+    fn add(&mut self, compaction: &Compaction) {
+        if let Some(number) = self.grown_again(compaction) {
+            self.files[number] = (compaction.outputs[0].clone(), None);
+            self.numbers.insert(compaction.outputs[0].clone(), number);
+            self.cover.presence[number] = Presence::There;
+        } else {
+            let relation = self.relation(compaction, |_| true);
+            self.cover.add(relation);
+        }
+    }
+
+    /// The file of which `compaction` is a [growth](Compaction::growth), if it is known only from an earlier one. A log
+    /// must not lengthen the history with each line.
+    fn grown_again(&self, compaction: &Compaction) -> Option<usize> {
+        let former = *self.numbers.get(&compaction.inputs[0])?;
+        let is_its_growth = |it: &Relation| {
+            it.outputs == [former] && it.inputs.iter().any(|&input| stands_for_new_rows(&self.files[input].0))
+        };
+        let mut relations = self.cover.relations.iter().filter(|it| it.files().any(|file| file == former));
+        (compaction.inputs.iter().any(stands_for_new_rows) && relations.all(is_its_growth)).then_some(former)
     }
 
     /// Chooses the files to take. The deletion of a compaction's first input is its commit.
@@ -227,7 +273,7 @@ impl<'a> Ledger<'a> {
                 self.cover.is_taken.push(is_taken(file));
                 self.cover.presence.push(match self.listed.contains(file) {
                     true => Presence::There,
-                    false if is_taken(file) && !self.accepts_removals => Presence::Lost,
+                    false if is_taken(file) && !self.accepts_removals && !stands_for_new_rows(file) => Presence::Lost,
                     false => Presence::Gone,
                 });
                 self.files.push((file.clone(), digest));

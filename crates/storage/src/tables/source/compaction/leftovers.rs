@@ -7,6 +7,7 @@ use firstlight_model::Failure;
 use super::{
     Compaction, IndexedFile, KEPT_HASHES, Ledger, Search, are_distinct, entries_of, is_within, unless_corrupt,
 };
+use crate::tables::Format;
 use crate::tables::inspection::in_parallel;
 use crate::tables::partitions::folder_of;
 
@@ -15,11 +16,26 @@ use crate::tables::partitions::folder_of;
 struct Overlap {
     /// The partial compaction that says so, if they have all.
     whole: Option<Compaction>,
-    /// Whether those that they have are too varied to recur by chance.
-    is_telling: bool,
+    /// How many they have, of those that were compared.
+    shared: usize,
+    /// How many of those are different.
+    distinct: usize,
+    compared: usize,
 }
 
-impl Search<'_> {
+impl Overlap {
+    /// Whether the shared rows are too varied to recur by chance.
+    fn is_telling(&self) -> bool {
+        are_distinct(self.distinct, self.shared)
+    }
+}
+
+impl<'a> Search<'a> {
+    /// The taken files that are not new.
+    pub(super) fn older(&self) -> impl Iterator<Item = &IndexedFile<'a>> {
+        self.files.iter().filter(|it| self.readable.contains_key(it.entry) && !self.new.contains(it.entry))
+    }
+
     /// An input that was left out is `promoted` once its output is gone. But that may have been merged into `appended` files.
     pub(super) fn absorbed(
         &self,
@@ -32,18 +48,30 @@ impl Search<'_> {
             let size = hosts.iter().map(|host| host.size).sum();
             let smaller = Vec::from_iter(files.iter().filter(|file| file.size < size));
             let overlaps = unless_corrupt(self.overlaps(&smaller, &hosts))?;
-            found.extend(overlaps.into_iter().filter(|it| it.is_telling).filter_map(|it| it.whole));
+            found.extend(overlaps.into_iter().filter(Overlap::is_telling).filter_map(|it| it.whole));
         }
         Ok(found)
     }
 
     /// A new `file` with the name of a replaced input may be that input, written again. Fails if it is so only in part.
-    pub(super) fn rewritten(&self, file: &IndexedFile, ledger: &Ledger) -> Result<Option<Compaction>, Failure> {
-        let is_taken = |it: &&IndexedFile| self.readable.contains_key(it.entry) && !self.new.contains(it.entry);
-        let hosts = hosts_of(file, self.files.iter().filter(|it| ledger.knows(it.entry)).filter(is_taken));
-        match unless_corrupt(self.overlaps(&[file], &hosts))?.pop().unwrap_or_default() {
-            Overlap { whole: None, is_telling: true } => Err(ledger.overlap(file.entry)),
-            Overlap { whole, .. } => Ok(whole),
+    /// `latest` is that input, if the previous version had it.
+    pub(super) fn rewritten(
+        &self,
+        file: &IndexedFile,
+        latest: Option<&IndexedFile>,
+        ledger: &Ledger,
+    ) -> Result<Option<Compaction>, Failure> {
+        let hosts = hosts_of(file, self.older().filter(|it| ledger.knows(it.entry)));
+        let overlap = unless_corrupt(self.overlaps(&[file], &hosts))?.pop().unwrap_or_default();
+        let has_all_of = |it: &IndexedFile| self.table.format() == Format::Parquet && overlap.shared as u64 == it.size;
+        match latest {
+            _ if overlap.whole.is_some() => Ok(overlap.whole),
+            Some(latest) if has_all_of(latest) => {
+                Ok(Some(Compaction::growth(latest.entry.clone(), file.entry.clone())))
+            }
+            Some(_) if overlap.distinct > overlap.compared / 2 => Err(ledger.overlap(file.entry)),
+            _ if overlap.is_telling() => Err(ledger.overlap(file.entry)),
+            _ => Ok(None),
         }
     }
 
@@ -66,7 +94,9 @@ impl Search<'_> {
             let is_whole = !rows.is_empty() && is_within(&rows, &hosted);
             Ok(Overlap {
                 whole: is_whole.then(|| Compaction::partial(entries_of(sources), file.entry.clone())),
-                is_telling: are_distinct(shared.chunk_by(u64::eq).count(), shared.len()),
+                shared: shared.len(),
+                distinct: shared.chunk_by(u64::eq).count(),
+                compared: rows.len(),
             })
         })
     }

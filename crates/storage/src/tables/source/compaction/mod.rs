@@ -75,6 +75,8 @@ pub(super) fn find(previous: Option<&Table>, table: &Table, ledger: &Ledger) -> 
     let (mut files, mut gained) = (previous.map(files_of).unwrap_or_default(), files_of(table));
     let readable = gained.iter().filter(|file| !file.is_lost).map(|file| (file.entry, file.blocks.clone()));
     let (readable, is_replaced) = (HashMap::<_, _>::from_iter(readable), ledger.replaced());
+    let latest = files.iter().filter(|file| ledger.knows(file.entry)).map(|file| (&file.entry.path, file.clone()));
+    let latest = HashMap::<_, _>::from_iter(latest);
     files.retain(|file| !is_replaced(file.entry));
     // A file that was only touched must not pass for both an input that is gone and a new file.
     let by_name = HashMap::<_, _>::from_iter(readable.keys().map(|&entry| ((&entry.path, entry.size_bytes), entry)));
@@ -107,8 +109,18 @@ pub(super) fn find(previous: Option<&Table>, table: &Table, ledger: &Ledger) -> 
     let appended = Vec::from_iter(new.iter().filter(|it| !outputs.contains(it.entry) && !parts.contains(it.entry)));
     found.extend(search.absorbed(&promoted, &appended)?);
     let replaced_paths = HashSet::<_>::from_iter(ledger.entries().filter(|it| is_replaced(it)).map(|it| &it.path));
-    for file in appended.iter().filter(|file| replaced_paths.contains(&file.entry.path)) {
-        found.extend(search.rewritten(file, ledger)?);
+    let known_paths = HashSet::<_>::from_iter(ledger.entries().map(|it| &it.path));
+    for file in appended.iter().filter(|file| known_paths.contains(&file.entry.path)) {
+        let latest = latest.get(&file.entry.path);
+        if let Some(former) = ledger.former_self(file.entry, latest.map(|it| it.entry))? {
+            // What it has gained may be other files.
+            let fits = |it: &&IndexedFile| it.size <= file.entry.size_bytes - former.size_bytes;
+            let smaller = Vec::from_iter(search.older().filter(fits).cloned());
+            found.extend(search.absorbed(&smaller, &[file])?);
+            found.push(Compaction::growth(former, file.entry.clone()));
+        } else if replaced_paths.contains(&file.entry.path) {
+            found.extend(search.rewritten(file, latest, ledger)?);
+        }
     }
     Ok(found)
 }
