@@ -14,7 +14,7 @@ throughout, and a pipeline hides the failure of an early command.
 **Fix.** After each task, whatever its exit status, the node checks the job's files, the task's links to them, and a canary file beside its
 folder, which stands for its temporary files. If any has gone or changed, the attempt is dropped, and made again with new copies. A command
 that removes its own links or folder in three attempts running is taken to mean it. A cleaner that deletes only a task's temporary files,
-and spares the older canary, would still go unseen.
+and spares the older canary, [still goes unseen](programs-cleaner-drops-records.md).
 
 **Cost.** A folder, a file and a few `stat` calls for each task; not measured. A command that writes to a file of its job, as only root
 could without `chmod`, now fails the job.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.bugs import control, known_bug
 from support.small_jobs import cluster_in, commands, ending, last_event, submit, write_lines
 
 KEEP = {"keep.txt": "k\n"}
@@ -43,6 +44,14 @@ def test_a_task_whose_file_is_damaged_is_run_again(cluster, tmp_path, role, dama
 def test_a_task_whose_own_temporary_file_is_deleted_is_run_again(cluster, tmp_path):
     mapper = f"cat > held; {once(cluster, tmp_path, 'files_deleted')}; cat held | cat"
     assert run(cluster, tmp_path, mapper, files={}) == "500"
+
+
+@pytest.mark.parametrize("pattern", ["*.tmp", control("*.log")])
+@known_bug("programs-cleaner-drops-records", match="it counted")
+def test_a_task_is_run_again_if_a_cleaner_takes_only_its_temporary_file(cluster, tmp_path, pattern):
+    clean = f"find {cluster.nodes[0].dir / 'programs'} -name '{pattern}' -delete"
+    found = int(run(cluster, tmp_path, f"cat > held.tmp; mkdir {tmp_path}/done && {clean}; cat held.tmp | cat"))
+    assert found == 500, f"it counted {found}"
 
 
 @pytest.mark.parametrize("tidying", ["rm keep.txt", 'rm -rf "$TMPDIR"', "chmod 400 keep.txt", "touch keep.txt"])
