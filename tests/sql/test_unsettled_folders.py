@@ -28,6 +28,13 @@ def assert_rows(cluster, expected: int) -> None:
     assert row["n"] == expected, f"it has {row['n']} rows"
 
 
+def split(folder: Folder, inputs: str, outputs: str) -> None:
+    ids = [it for name in inputs for it in folder.ids[name]]
+    for first, name in enumerate(outputs):
+        folder.write(name, ids[first :: len(outputs)])
+        folder.check()
+
+
 @pytest.mark.parametrize("is_split_by_range", [True, False])
 def test_the_last_output_comes_with_the_first_deletion(cluster, tmp_path, is_split_by_range):
     folder = Folder(cluster, tmp_path)
@@ -49,6 +56,25 @@ def test_the_next_output_comes_as_the_last_one_goes(cluster, tmp_path, suffix, n
     folder.check()
     folder.merge(name, "m", "c")
     folder.delete(*{"a", "b", "m"} - {name})
+    folder.check()
+
+
+def test_outputs_are_merged_again_as_their_first_input_goes(cluster, tmp_path):
+    """`b` and `c` have as many rows as `y`."""
+    folder = Folder(cluster, tmp_path)
+    split(folder, "abcd", "xy")
+    folder.merge("z", "x", "y")
+    for name in "dcbayx":
+        folder.delete(name)
+        folder.check()
+
+
+def test_a_tangled_history_is_not_refused_once_its_deletions_have_ended(cluster, tmp_path):
+    folder = Folder(cluster, tmp_path)
+    split(folder, "abc", "mn")
+    folder.merge("x", "m", "d")
+    folder.check()
+    folder.delete(*"abcmd")
     folder.check()
 
 
@@ -124,6 +150,17 @@ def test_a_compaction_whose_rows_are_all_the_same(cluster, tmp_path, second):
     for name in "ab":
         (tmp_path / f"{name}.csv").unlink()
     assert_rows(cluster, 3)
+
+
+@pytest.mark.parametrize("is_seen", [False, control(True)])
+@known_bug("tables-unrecognised-compactions", match="it has 5056 rows")
+def test_an_input_goes_before_a_merge_of_distant_files_is_seen(cluster, tmp_path, is_seen):
+    folder = Folder(cluster, tmp_path)
+    folder.merge("m", "a", "c")
+    if is_seen:
+        folder.check()
+    folder.delete("a")
+    assert_rows(cluster, 4042)
 
 
 @pytest.mark.parametrize("is_lost", [True, control(False)])

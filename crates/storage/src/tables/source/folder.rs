@@ -48,7 +48,7 @@ pub(super) struct FolderSource {
 }
 
 /// What a snapshot makes of a listing.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Selection {
     /// The listed files that the table is to have, in order.
     taken: Vec<FileEntry>,
@@ -180,8 +180,16 @@ impl Comparison<'_> {
             ledger.extend(&compaction::find(self.previous, &table, &draft)?);
             drafted = Some((table, selection));
         }
-        ledger.settle()?;
+        let guess = ledger.settle().err().map(|refusal| (ledger.guess(), refusal));
         let selection = self.select(&unfinished, &mut ledger)?;
+        // The history may not show that files are apart, even once all the deletions have ended. Their rows do.
+        if let Some((added, refusal)) = guess {
+            let table = self.build(reusable, &selection)?;
+            if !compaction::share_no_rows(&table, &added, |file| ledger.knows(file) || !indexed.contains(file))? {
+                return Err(refusal);
+            }
+            drafted = Some((table, selection.clone()));
+        }
         if let Some(unchanged) =
             reusable.filter(|it| self.occasion != Occasion::Add && selection.is_indexed_by(&it.index))
         {

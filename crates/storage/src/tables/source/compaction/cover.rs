@@ -106,6 +106,22 @@ impl Cover {
         }
     }
 
+    /// Drops the files that are gone, and takes others, the latest first, until all are covered. Returns those, which the
+    /// caller must show to have no row twice.
+    pub(super) fn take_uncovered(&mut self) -> Vec<usize> {
+        let (mut added, mut is_covered) = (Vec::new(), self.covered_by_taken());
+        for file in (0..self.presence.len()).rev() {
+            self.is_taken[file] &= self.presence[file] != Presence::Gone;
+            if self.presence[file] == Presence::There && !is_covered[file] {
+                self.is_taken[file] = true;
+                added.push(file);
+                is_covered = self.covered_by_taken();
+            }
+        }
+        self.relations.retain(|it| !it.is_partial || !added.contains(&it.outputs[0]));
+        added
+    }
+
     pub(super) fn leaves_out(&self, file: usize) -> bool {
         self.presence[file] == Presence::There && !self.is_taken[file]
     }

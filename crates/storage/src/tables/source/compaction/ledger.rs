@@ -211,6 +211,11 @@ impl<'a> Ledger<'a> {
         self.cover.settle().map_err(|file| self.overlap(&self.files[file].0))
     }
 
+    /// Guesses a choice where none could be settled, and returns the files that it has added without proof.
+    pub fn guess(&mut self) -> Vec<FileEntry> {
+        self.cover.take_uncovered().into_iter().map(|file| self.files[file].0.clone()).collect()
+    }
+
     pub(super) fn entries(&self) -> impl Iterator<Item = &FileEntry> {
         self.files.iter().map(|(entry, _)| entry)
     }

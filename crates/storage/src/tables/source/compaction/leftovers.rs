@@ -2,14 +2,17 @@
 //!
 //! Elsewhere, a file whose rows are all in one other file is an ordinary append.
 
+use std::collections::HashSet;
+
 use firstlight_model::Failure;
 
 use super::{
-    Compaction, IndexedFile, KEPT_HASHES, Ledger, Search, are_distinct, entries_of, is_within, unless_corrupt,
+    Compaction, IndexedFile, KEPT_HASHES, Ledger, Search, are_distinct, entries_of, files_of, is_within, unless_corrupt,
 };
-use crate::tables::Format;
+use crate::tables::files::FileEntry;
 use crate::tables::inspection::in_parallel;
 use crate::tables::partitions::folder_of;
+use crate::tables::{Format, Table};
 
 /// What some files, its hosts, have of one file's rows.
 #[derive(Default)]
@@ -100,6 +103,26 @@ impl<'a> Search<'a> {
             })
         })
     }
+}
+
+/// Whether `some` files of `table` have no row in common with each other, or with any file that `may_share`.
+pub fn share_no_rows(
+    table: &Table,
+    some: &[FileEntry],
+    may_share: impl Fn(&FileEntry) -> bool,
+) -> Result<bool, Failure> {
+    let files = Vec::from_iter(files_of(table).into_iter().filter(|file| !file.is_lost && may_share(file.entry)));
+    let readable = files.iter().map(|file| (file.entry, file.blocks.clone())).collect();
+    let search = Search { previous: None, table, files, readable, new: HashSet::new() };
+    for file in &search.files {
+        let is_wanted =
+            |it: &&IndexedFile| it.entry != file.entry && [it, file].iter().any(|it| some.contains(it.entry));
+        let hosts = hosts_of(file, search.files.iter().filter(is_wanted));
+        if search.overlaps(&[file], &hosts)?.iter().any(|overlap| overlap.shared > 0) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Those of the `candidates` whose partition is that of `file`, or includes it.

@@ -24,6 +24,7 @@ use firstlight_model::{BlockId, Failure};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::ledger::{Compaction, Ledger};
+pub use self::leftovers::share_no_rows;
 use crate::tables::column_names::find_field;
 use crate::tables::files::FileEntry;
 use crate::tables::index::PAGE_BLOCKS;
@@ -77,7 +78,9 @@ pub(super) fn find(previous: Option<&Table>, table: &Table, ledger: &Ledger) -> 
     let (readable, is_replaced) = (HashMap::<_, _>::from_iter(readable), ledger.replaced());
     let latest = files.iter().filter(|file| ledger.knows(file.entry)).map(|file| (&file.entry.path, file.clone()));
     let latest = HashMap::<_, _>::from_iter(latest);
-    files.retain(|file| !is_replaced(file.entry));
+    // A file that has just been left out must not pass for an input that is gone, whose rows are taken on trust.
+    let left_out = HashSet::<_>::from_iter(ledger.left_out());
+    files.retain(|file| !is_replaced(file.entry) && !left_out.contains(file.entry));
     // A file that was only touched must not pass for both an input that is gone and a new file.
     let by_name = HashMap::<_, _>::from_iter(readable.keys().map(|&entry| ((&entry.path, entry.size_bytes), entry)));
     for file in &mut files {
