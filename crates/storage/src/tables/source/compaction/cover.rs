@@ -75,12 +75,18 @@ impl Cover {
         self.relations.push(new);
     }
 
+    /// Replaces the taken files that are gone, in each group that allows it. Fails with a file of one that does not.
+    pub(super) fn replace_gone(&mut self) -> Result<(), usize> {
+        let (parts, mut outcome) = (Vec::from_iter(self.parts()), Ok(()));
+        for (files, relations) in self.groups() {
+            outcome = outcome.and(self.settle_group(&files, &relations, &parts));
+        }
+        outcome
+    }
+
     /// Replaces or drops the taken files that are gone. Fails with a file that can be neither taken nor left out.
     pub(super) fn settle(&mut self) -> Result<(), usize> {
-        let parts = Vec::from_iter(self.parts());
-        for (files, relations) in self.groups() {
-            self.settle_group(&files, &relations, &parts)?;
-        }
+        self.replace_gone()?;
         for (is_taken, &presence) in self.is_taken.iter_mut().zip(&self.presence) {
             *is_taken &= presence != Presence::Gone;
         }
@@ -100,13 +106,30 @@ impl Cover {
         }
     }
 
+    /// Drops the files that are gone, and takes others, the latest first, until all are covered. Returns those, which the
+    /// caller must show to have no row twice.
+    pub(super) fn take_uncovered(&mut self) -> Vec<usize> {
+        let (mut added, mut is_covered) = (Vec::new(), self.covered_by_taken());
+        for file in (0..self.presence.len()).rev() {
+            self.is_taken[file] &= self.presence[file] != Presence::Gone;
+            if self.presence[file] == Presence::There && !is_covered[file] {
+                self.is_taken[file] = true;
+                added.push(file);
+                is_covered = self.covered_by_taken();
+            }
+        }
+        self.relations.retain(|it| !it.is_partial || !added.contains(&it.outputs[0]));
+        added
+    }
+
     pub(super) fn leaves_out(&self, file: usize) -> bool {
         self.presence[file] == Presence::There && !self.is_taken[file]
     }
 
-    /// Marks the files whose rows are all in taken ones.
+    /// Marks the files whose rows are all in taken ones that are not gone.
     pub(super) fn covered_by_taken(&self) -> Vec<bool> {
-        self.covered(self.is_taken.clone(), &Vec::from_iter(0..self.relations.len()))
+        let is_held = self.is_taken.iter().zip(&self.presence).map(|(&is_taken, &it)| is_taken && it != Presence::Gone);
+        self.covered(is_held.collect(), &Vec::from_iter(0..self.relations.len()))
     }
 
     /// The files that are left out because others have their rows and more.

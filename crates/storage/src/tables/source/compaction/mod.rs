@@ -24,6 +24,7 @@ use firstlight_model::{BlockId, Failure};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::ledger::{Compaction, Ledger};
+pub use self::leftovers::share_no_rows;
 use crate::tables::column_names::find_field;
 use crate::tables::files::FileEntry;
 use crate::tables::index::PAGE_BLOCKS;
@@ -75,7 +76,11 @@ pub(super) fn find(previous: Option<&Table>, table: &Table, ledger: &Ledger) -> 
     let (mut files, mut gained) = (previous.map(files_of).unwrap_or_default(), files_of(table));
     let readable = gained.iter().filter(|file| !file.is_lost).map(|file| (file.entry, file.blocks.clone()));
     let (readable, is_replaced) = (HashMap::<_, _>::from_iter(readable), ledger.replaced());
-    files.retain(|file| !is_replaced(file.entry));
+    let latest = files.iter().filter(|file| ledger.knows(file.entry)).map(|file| (&file.entry.path, file.clone()));
+    let latest = HashMap::<_, _>::from_iter(latest);
+    // A file that has just been left out must not pass for an input that is gone, whose rows are taken on trust.
+    let left_out = HashSet::<_>::from_iter(ledger.left_out());
+    files.retain(|file| !is_replaced(file.entry) && !left_out.contains(file.entry));
     // A file that was only touched must not pass for both an input that is gone and a new file.
     let by_name = HashMap::<_, _>::from_iter(readable.keys().map(|&entry| ((&entry.path, entry.size_bytes), entry)));
     for file in &mut files {
@@ -107,8 +112,18 @@ pub(super) fn find(previous: Option<&Table>, table: &Table, ledger: &Ledger) -> 
     let appended = Vec::from_iter(new.iter().filter(|it| !outputs.contains(it.entry) && !parts.contains(it.entry)));
     found.extend(search.absorbed(&promoted, &appended)?);
     let replaced_paths = HashSet::<_>::from_iter(ledger.entries().filter(|it| is_replaced(it)).map(|it| &it.path));
-    for file in appended.iter().filter(|file| replaced_paths.contains(&file.entry.path)) {
-        found.extend(search.rewritten(file, ledger)?);
+    let known_paths = HashSet::<_>::from_iter(ledger.entries().map(|it| &it.path));
+    for file in appended.iter().filter(|file| known_paths.contains(&file.entry.path)) {
+        let latest = latest.get(&file.entry.path);
+        if let Some(former) = ledger.former_self(file.entry, latest.map(|it| it.entry))? {
+            // What it has gained may be other files.
+            let fits = |it: &&IndexedFile| it.size <= file.entry.size_bytes - former.size_bytes;
+            let smaller = Vec::from_iter(search.older().filter(fits).cloned());
+            found.extend(search.absorbed(&smaller, &[file])?);
+            found.push(Compaction::growth(former, file.entry.clone()));
+        } else if replaced_paths.contains(&file.entry.path) {
+            found.extend(search.rewritten(file, latest, ledger)?);
+        }
     }
     Ok(found)
 }
