@@ -12,5 +12,6 @@
 
 **Fix.** At the submit, a taint analysis follows the bounds through every operator, and through the equalities of joins. A function
 whose order may stand for the window's time, and which is not known to reach across, is refused. [The decision](../655-what-a-window-may-claim.md) has the rules.
+Some [orders by the event time](windows-total-by-event-time-sees-one-window.md) are left.
 
 **Cost.** These forms are refused, not run across windows. A query that is already running keeps its meaning.

@@ -4,6 +4,7 @@ import pytest
 
 from support import scans
 from support.api import RefusedError
+from support.bugs import known_bug
 from support.live_stream import SECONDS, record, send, stream
 
 COUNTS = f"(SELECT window_start, window_end, code, max(ts) AS last, count(*) AS n FROM {SECONDS} GROUP BY ALL)"
@@ -16,7 +17,10 @@ def cluster(tmp_path_factory):
     with stream(tmp_path_factory.mktemp("orders"), "1s", {"nodes": 1}, partitions=1, idle="1s") as cluster:
         depots = "(VALUES ('a', 'Ash', 'north', 1), ('b', 'Bay', 'north', 2)) AS v(code, name, region, hours)"
         cluster.sql(f"CREATE TABLE depots AS SELECT *, TIMESTAMP '2000-01-01' AS opened FROM {depots}")
+        seconds = "generate_series(1000000000, 1000000001) AS seconds(moment)"
+        cluster.sql(f"CREATE TABLE calendar AS SELECT make_timestamp(moment * 1000000) AS tick FROM {seconds}")
         send(cluster, *(record(1_000_000_000 + id / 3, id, code) for id, code in enumerate("abba")))
+        send(cluster, record(1_000_000_004))
         yield cluster
 
 
@@ -53,6 +57,11 @@ WITHIN = {
     "latest_value": ("sum(id) OVER (ORDER BY id)", f"{LATEST} JOIN depots USING (code)", [0, 2]),
     "by_window": ("sum(n) OVER (PARTITION BY window_start ORDER BY last)", JOINED, [1, 3]),
     "by_a_copy_of_the_bound": ("sum(id) OVER (PARTITION BY window_start ORDER BY window_start, id)", LATEST, [0, 2]),
+    "items_of_a_list": (
+        "max(id) OVER (PARTITION BY code ORDER BY id DESC)",
+        f"(SELECT code, unnest([min(id), max(id)]) AS id FROM {SECONDS} GROUP BY code)",
+        [0, 0, 2, 2],
+    ),
 }
 
 
@@ -62,3 +71,26 @@ def test_an_order_within_a_window_runs(cluster, case):
     job = cluster.api.submit(f"SELECT {call} AS v FROM {source} ORDER BY code", since="start")
     found, _ = scans.windows(cluster.api, job, 1, 60)
     assert [int(row["v"]) for row in found[0]["rows"]] == values
+
+
+TOTALS = {
+    "latest_record": f"SELECT sum(n) OVER (ORDER BY last) AS v FROM {COUNTS}",
+    "rounded_time": f"""SELECT sum(n) OVER (ORDER BY t) AS v
+        FROM (SELECT date_trunc('second', ts) AS t, count(*) AS n FROM {SECONDS} GROUP BY ALL)""",
+    "joined_by_a_range": f"""SELECT sum(n) OVER (ORDER BY tick) AS v
+        FROM calendar JOIN {COUNTS} ON tick >= window_start AND tick < window_end""",
+    "control": f"SELECT sum(n) OVER (ORDER BY window_start) AS v FROM {COUNTS}",
+}
+
+
+@pytest.mark.parametrize("case", TOTALS)
+@known_bug("windows-total-by-event-time-sees-one-window", match=r"\[3, 1\] == \[3, 4\]")
+def test_a_total_in_the_order_of_time_sees_earlier_windows_or_is_refused(cluster, case):
+    try:
+        job = cluster.api.submit(TOTALS[case], since="start")
+    except RefusedError as refusal:
+        if "cannot reach across windows" not in refusal.body:
+            raise
+        return
+    found, _ = scans.windows(cluster.api, job, 2, 60)
+    assert [max(int(row["v"]) for row in it["rows"]) for it in found[:2]] == [3, 4]

@@ -30,7 +30,7 @@ struct Taint {
     from_event_time: bool,
     /// It comes from an aggregate of the event time, such as `max(scan_time)`.
     from_group_time: bool,
-    /// It may differ between the rows that a join has made of one group.
+    /// It may differ between the rows that a join or `unnest` has made of one group.
     varies_in_group: bool,
     /// The position of the group key that it equals.
     key: Option<usize>,
@@ -90,7 +90,13 @@ fn taints_of(plan: &LogicalPlan, event_time: &str) -> Result<Taints> {
             inputs[0].columns.iter().copied().chain(node.window_expr.iter().map(of_expr)).collect()
         }
         LogicalPlan::SubqueryAlias(_) => inputs[0].columns.clone(),
-        LogicalPlan::Unnest(unnest) => unnest.dependency_indices.iter().map(|&at| inputs[0].columns[at]).collect(),
+        LogicalPlan::Unnest(unnest) => {
+            let item = |&at: &usize| {
+                let varies_in_group = unnest.list_type_columns.iter().any(|&(list, _)| list == at);
+                inputs[0].columns[at].or(Taint { varies_in_group, ..Taint::default() })
+            };
+            unnest.dependency_indices.iter().map(item).collect()
+        }
         LogicalPlan::Union(_) => {
             let merged = |at: usize| inputs.iter().map(|input| input.columns[at]).fold(Taint::default(), Taint::or);
             (0..names.len()).map(merged).collect()

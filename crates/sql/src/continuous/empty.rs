@@ -7,12 +7,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray, new_null_array};
-use datafusion::logical_expr::JoinType::{LeftAnti, LeftSemi, RightAnti, RightSemi};
+use datafusion::logical_expr::JoinType::{
+    Full, Inner, Left, LeftAnti, LeftMark, LeftSemi, Right, RightAnti, RightMark, RightSemi,
+};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 
+use super::reach::RANKINGS;
 use crate::error::Result;
 use crate::execution::finisher::Apply;
-use crate::operators::lineage::{Lineage, Origin};
+use crate::language::calls_of;
+use crate::operators::lineage::{Lineage, Origin, columns_of};
 use crate::operators::{Expression, Grouping, Operator, RowBatch, ScanPath, local};
 
 /// The operators above the map phase, which gives an empty window no rows.
@@ -48,23 +52,55 @@ impl EmptyWindow {
         Ok(EmptyWindow { path: path.clone(), first_bound, steps })
     }
 
-    /// Whether the query has a condition, such as a `HAVING`, on an aggregate. One that follows a window function over
-    /// groups only picks the top ones, and does not count.
+    /// Whether the query has a condition on an aggregate, in a filter or a join. One on the ranks of groups only picks the
+    /// top ones, and does not count.
     pub(super) fn filters_an_aggregate(path: &ScanPath, first_bound: usize) -> bool {
-        let (mut is_total, mut is_aggregate) = (false, false);
+        let (mut is_total, mut any_filter_counts) = (false, false);
+        // Whether an empty window may have rows at this point, for a condition to pass.
+        let mut may_have_rows = false;
+        // The lineage from the latest aggregate, and how many of that aggregate's columns are keys.
+        let mut latest: Option<(Lineage, usize)> = None;
         for (operator, keys) in path.operators.iter().zip(keys_of_totals(path, first_bound)) {
             is_total |= keys.is_some();
-            match &operator.plan {
-                LogicalPlan::Aggregate(_) => is_aggregate = true,
-                LogicalPlan::Window(_) => is_aggregate = is_total,
-                LogicalPlan::Filter(_) if is_aggregate => return true,
-                // `IN` and `EXISTS` are planned as these.
-                LogicalPlan::Join(join)
-                    if is_aggregate && matches!(join.join_type, LeftSemi | RightSemi | LeftAnti | RightAnti) =>
-                {
-                    return true;
+            if let LogicalPlan::Aggregate(node) = &operator.plan {
+                latest = Some((Lineage::new(&node.schema), node.schema.fields().len() - node.aggr_expr.len()));
+                any_filter_counts = true;
+                may_have_rows |= is_total || matches!(node.group_expr[..], [Expr::GroupingSet(_)]);
+                continue;
+            }
+            let Some((lineage, key_count)) = &mut latest else { continue };
+            let input = operator.plan.inputs()[operator.side].schema();
+            let columns = operator.plan.expressions().into_iter().flat_map(|expr| columns_of(&expr, input));
+            let sources = Vec::from_iter(columns.flat_map(|at| lineage.sources(&lineage.columns[at])));
+            let is_condition = match &operator.plan {
+                LogicalPlan::Filter(_) => any_filter_counts || !sources.is_empty(),
+                LogicalPlan::Join(join) => match (join.join_type, operator.side) {
+                    (Inner, _) => sources.iter().any(|source| source >= key_count),
+                    // `IN` and `EXISTS` are planned as these.
+                    (LeftSemi | LeftAnti, 0) | (RightSemi | RightAnti, 1) => !sources.is_empty(),
+                    (LeftAnti | RightAnti, _) => return true,
+                    (LeftSemi | RightSemi, _) => true,
+                    _ => false,
+                },
+                _ => false,
+            };
+            if is_condition && may_have_rows {
+                return true;
+            }
+            may_have_rows |= match &operator.plan {
+                LogicalPlan::Join(join) => {
+                    matches!((join.join_type, operator.side), (Full, _) | (Left | LeftMark, 1) | (Right | RightMark, 0))
                 }
-                _ => {}
+                plan => matches!(plan, LogicalPlan::Union(_) | LogicalPlan::Extension(_)),
+            };
+            lineage.pass(operator);
+            if let LogicalPlan::Window(node) = &operator.plan {
+                any_filter_counts = is_total;
+                for (origin, call) in lineage.columns[input.fields().len()..].iter_mut().zip(calls_of(node)) {
+                    if RANKINGS.contains(&call.fun.name()) {
+                        *origin = Origin::Opaque(Vec::new());
+                    }
+                }
             }
         }
         false
