@@ -11,6 +11,6 @@
 **Cause.** A cut leaves further windows to the next, and a cut is made only for new chunks.
 
 **Fix.** The coordinator keeps the cut's partial results, and emits the next thousand windows as soon as the last are published.
-A stream that halts meanwhile still ends the job, with its error.
+A stream that [halts meanwhile](windows-halt-cuts-a-silence-short.md) ends the job after the last of them.
 
 **Cost.** No new chunk is committed until the silence is worked off.

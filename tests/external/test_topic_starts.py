@@ -75,3 +75,22 @@ def test_an_alert_that_is_submitted_again_after_a_halt_has_real_windows(tmp_path
         cluster.api.cancel(again)
         assert not start.startswith("-"), start
         assert seconds_of(start) > began - 10, start
+
+
+def test_an_alert_publishes_a_long_silence_before_it_ends_with_its_stream(tmp_path, kafka):
+    topic, began = new_topic(kafka), int(time.time()) // 60 * 60 - 7 * 86400
+    minutes = [*range(60), *range(5000, 5060)]
+    with stream(tmp_path, "1s", {"kafka": kafka.addresses}, topic=topic) as cluster:
+        for first in range(0, len(minutes), 20):
+            produce(kafka, topic, *[record(began + 60 * minute + 30) for minute in minutes[first : first + 20]])
+            streams.wait_for_records(cluster, "s", first + 20)
+        assert eventually(lambda: streams.watermark_s(cluster.api, "s") > began + 60 * minutes[-1])
+        assert eventually(lambda: count(cluster) == len(minutes))
+        witness, admin = cluster.api.submit(ALERT.format("1 day")), kafka.admin()
+        admin.delete_topics([topic])[topic].result()
+        eventually(lambda: topic not in admin.list_topics(timeout=5).topics)
+        kafka.create_topic(topic, 1, 1)
+        assert eventually(lambda: cluster.api.json("GET", f"/v1/jobs/{witness}")["state"] == "failed", 60)
+        job = cluster.api.submit(ALERT.format("1 minute"), since="start", every="100ms")
+        *found, last = events(cluster, job, 120)
+        assert (len(found), last["type"]) == (minutes[-1], "error")

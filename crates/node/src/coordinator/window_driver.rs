@@ -182,7 +182,7 @@ impl WindowDriver {
             let (program, partial_results, coverage) =
                 (loader.program(job).await?, partial_results.clone(), coverage_of(&commit));
             let carried = self.carried_state.after(first_seq - 1).await?;
-            let has_begun = stream_has_begun(&self.followed().await?.0, &self.continuous, &commit).await?;
+            let has_begun = stream_has_begun(self.stream_unless_dropped().await?, &self.continuous, &commit).await?;
             loader
                 .pool_for(job)
                 .run_task(Priority::QuickOf(job.id), loader.account(job), move || {
@@ -210,7 +210,9 @@ impl WindowDriver {
         let ends =
             Vec::from_iter(answers.closed.iter().map(|&(window, _)| self.continuous.windowing.bounds(window).end));
         let count_late = async || {
-            self.late_records.count((&self.followed().await?.0, &self.continuous), &commit.cut, first_seq, &ends).await
+            self.late_records
+                .count((self.stream_unless_dropped().await?, &self.continuous), &commit.cut, first_seq, &ends)
+                .await
         };
         let late_records = self.retry_for_ever(count_late).await?;
         // Each event is encoded once, outside the retry loop. A write that seemed to fail but lands late therefore has
@@ -265,6 +267,13 @@ impl WindowDriver {
             Ok((stream, Mutex::new(watches)))
         };
         self.followed.get_or_try_init(follow).await
+    }
+
+    /// A halt ends the job only once its closed windows are published. A drop must end it at once.
+    async fn stream_unless_dropped(&self) -> Result<&Stream, Failure> {
+        let stream = &self.followed().await?.0;
+        self.streams.check_exists(stream).await?;
+        Ok(stream)
     }
 
     /// The furthest frontier past `from` within the size limits, and how many records it adds. This is a k-way merge by

@@ -227,7 +227,7 @@ impl Coordinator {
     pub fn on_frontier_found(&mut self, outcome: Result<TargetFrontier, Failure>) {
         match outcome {
             Ok(frontier) => self.windows.on_frontier_found(frontier),
-            Err(failure) => self.fail(failure.to_string()),
+            Err(failure) => self.windows.on_dead_end(failure.to_string()),
         }
     }
 
@@ -335,6 +335,9 @@ impl Coordinator {
 
     fn decide(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
         if let Err(why) = self.failures.retry(now, &mut self.writer, &mut self.peers, &mut self.recovery) {
+            self.fail(why);
+        }
+        if let Some(why) = self.windows.take_failure(now, &self.answer) {
             self.fail(why);
         }
         if let Some(ending) = self.termination.take_ending(self.writer.state().commit.seq) {

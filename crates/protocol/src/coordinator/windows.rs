@@ -19,11 +19,15 @@ use crate::{Base, Commit, EmittedWindows, JobState, Time};
 const SPACING_PER_EFFORT: u32 = 4;
 /// The limit on that spacing.
 const SPACING_MAX: Duration = Duration::from_secs(5);
+/// How long a job whose stream has stopped waits for partial results. The records behind them may be gone.
+const LAST_GATHERING_MAX: Duration = Duration::from_secs(10);
 
 /// Publishes the windows that the node has saved, and keeps the cut supplied with a target frontier.
 #[derive(Default)]
 pub(super) struct WindowPublisher {
     search: FrontierSearch,
+    /// Why there will be no further frontier, as when the stream has halted.
+    dead_end: Option<String>,
     /// The first window that the cut being emitted leaves open, and its partial results, in case it takes several steps.
     emitting: Option<(WindowId, Vec<Bytes>)>,
     /// Windows that are saved, and not yet published.
@@ -43,6 +47,19 @@ enum FrontierSearch {
 impl WindowPublisher {
     pub(super) fn on_frontier_found(&mut self, frontier: TargetFrontier) {
         self.search = FrontierSearch::Found(frontier);
+    }
+
+    pub(super) fn on_dead_end(&mut self, why: String) {
+        self.dead_end = Some(why);
+    }
+
+    /// Why the job must now fail. It first publishes the windows that its last cut has closed.
+    pub(super) fn take_failure(&mut self, now: Time, answer: &AnswerState) -> Option<String> {
+        self.dead_end.take_if(|_| match *answer {
+            AnswerState::Gathering { since, .. } => now - since >= LAST_GATHERING_MAX,
+            AnswerState::Finishing { .. } => false,
+            AnswerState::Made => true,
+        })
     }
 
     pub(super) fn on_emitting(&mut self, commit: &Commit, partial_results: &[Bytes]) {

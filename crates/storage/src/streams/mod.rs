@@ -185,6 +185,13 @@ impl Streams {
         self.list().await?.into_iter().find(|stream| stream.id() == id).ok_or_else(|| dropped(&id.to_string()))
     }
 
+    /// Fails if this node knows that `stream` has been dropped.
+    pub async fn check_exists(&self, stream: &Stream) -> Result<(), Failure> {
+        let is_open = self.open.lock().contains_key(&stream.id());
+        let exists = is_open || self.list().await?.iter().any(|listed| listed.id() == stream.id());
+        if exists { Ok(()) } else { Err(dropped(stream.name())) }
+    }
+
     /// All streams, by name.
     pub async fn list(&self) -> Result<Vec<Arc<Stream>>, Failure> {
         self.in_listing(&self.stores.meta.list(STREAMS_PREFIX).await?)
