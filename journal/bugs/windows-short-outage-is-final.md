@@ -11,7 +11,7 @@
 **Cause.** An outage was recognised only if the last input that had succeeded now failed too.
 
 **Fix.** An input that alone fails is tried again for up to 30 s. Waits that end in an error draw on a token bucket, so that many bad records
-cannot hold a job back for ever. A longer outage that the kept input does not meet still gives an error, and so can a short one amid many
+cannot hold a job back for ever. [A longer outage](windows-long-partial-outage-is-final.md) that the kept input does not meet still gives an error, and so can a short one amid many
 bad records. [The decision](../655-what-a-window-may-claim.md) says why.
 
 **Cost.** A bad record delays its window, and those after it, by up to 30 s.

@@ -291,6 +291,17 @@ def test_a_window_that_could_not_be_computed_shows_its_error(tab, cluster):
     cluster.run("stream", "drop", "failed_in_a_browser")
 
 
+def test_windows_are_shown_with_the_warnings_of_a_joined_table(tab, cluster, tmp_path):
+    (tmp_path / "limits.csv").write_text("depot,most\nD1,9\nD1,10\nD1,about 8\n")
+    cluster.add_table("limits_as_text", tmp_path / "limits.csv")
+    streams.create(cluster, "joined_in_a_browser")
+    seconds = "TUMBLE(joined_in_a_browser, scan_time, INTERVAL '1 second')"
+    tab.run(f"SELECT min(most) FROM {seconds} JOIN limits_as_text USING (depot)")
+    expect(tab.page.locator(".notice", has_text="about 8")).to_be_visible()
+    cluster.run("stream", "drop", "joined_in_a_browser")
+    cluster.run("table", "drop", "limits_as_text")
+
+
 def test_the_demo_stays_up_with_a_continuous_query(new_tab, firstlight, tmp_path):
     with Terminal(firstlight.with_variables(TMPDIR=str(tmp_path)), "demo", rows=1_000_000, stay=True) as terminal:
         try:

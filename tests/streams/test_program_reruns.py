@@ -85,3 +85,24 @@ def test_a_short_outage_of_a_programs_service_only_delays_a_window(tmp_path, ear
         service.touch()
         found = events(cluster, "seen", 30, until=lambda found: len(found) == 3)
         assert [it.get("error") for it in found] == [None] * 3
+
+
+@pytest.mark.parametrize("earlier", ["local", "customs"], ids=["only_some_records_call_it", "control"])
+@known_bug("windows-long-partial-outage-is-final", match="the mapper .* failed")
+def test_a_long_outage_of_a_programs_service_only_delays_a_window(tmp_path, earlier):
+    service = tmp_path / "service"
+    service.touch()
+    mapper = f"while read -r line; do case $line in *customs*) cat {service} || exit 1;; esac; echo seen; done"
+    with stream(tmp_path, "1s", {"nodes": 1}, partitions=1, idle="1s") as cluster:
+        options = {"stream": "s", "window": "1s", "mapper": mapper, "reducer": "wc -l", "name": "seen"}
+        with cluster.firstlight.start("mapreduce", cluster=cluster.urls, **options) as client:
+            eventually(cluster.running_jobs)
+            client.kill()
+        send(cluster, record(time.time(), code=earlier))
+        assert events(cluster, "seen", 20, until=bool)
+        service.unlink()
+        send(cluster, record(time.time(), code="customs"))
+        events(cluster, "seen", 50, until=lambda found: len(found) == 2)
+        service.touch()
+        error = events(cluster, "seen", 60, until=lambda found: len(found) == 2)[1].get("error")
+        assert not error, error

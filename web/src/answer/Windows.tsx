@@ -62,6 +62,9 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
   return (
     <>
       <Intake watch={watch} name={stream} />
+      {watch.started.value!.warnings?.map((warning) => (
+        <p class="notice">Warning: {warning}</p>
+      ))}
       {failed.length > 0 && (
         <p class="notice">
           {counted(failed.length, "window")} could not be computed, and the chart leaves that out. The latest began at{" "}

@@ -43,6 +43,7 @@ export type Started = {
   as_of?: Record<string, { time: string; current: boolean }>;
   stream?: string;
   keys?: string[];
+  warnings?: string[];
 };
 
 export type JobEvent =
