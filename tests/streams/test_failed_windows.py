@@ -68,9 +68,9 @@ LONG_AGO_S = 1_700_000_000
 
 
 def send_seconds(cluster, *codes: str) -> None:
-    """One record in each of some seconds, long ago, and then one that closes their windows."""
+    """One record in each of some seconds, long ago, and then three that close their windows. One could be misdated."""
     send(cluster, *(record(LONG_AGO_S + second, second, code) for second, code in enumerate(codes)))
-    send(cluster, record(LONG_AGO_S + 100))
+    send(cluster, *[record(LONG_AGO_S + 100)] * 3)
 
 
 def first_windows(cluster, job: str, count: int) -> list[dict]:
