@@ -188,6 +188,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 88 [One gate before each outside service](88-one-gate.md)
 - 89 [A warm query needs no store](89-a-warm-query-needs-no-store.md)
 - 108 [Wrong Parquet bounds](108-wrong-parquet-bounds.md)
+- 660 [The values of lakes and text files](660-values-of-lakes-and-text.md)
 - 110 [Stored records name their format](110-versioned-records.md)
 - 111 [Old stream files are sealed by a file beside them](111-sealing-old-files.md)
 - 112 [The log and each node's memory witness a restore](112-witnesses-of-a-restore.md)

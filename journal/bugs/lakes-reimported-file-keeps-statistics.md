@@ -1,6 +1,6 @@
 # In Iceberg's format 1, a file that is imported again under its old path keeps its old statistics
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of outside formats
@@ -8,6 +8,8 @@
 
 **How it showed.** A filter on its new value counted 0 for 1.
 
-**Cause.** Two files of one path are told apart by their sequence numbers, which are all 0 in that format. (By reading.)
+**Cause.** Two files of one path were told apart by their sequence numbers, which are all 0 in that format.
 
-**Tried.** Nothing yet.
+**Fix.** Where the number is 0, the id of the snapshot that added the file takes its place.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Some sound Iceberg tables are refused as malformed
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of outside formats
@@ -8,6 +8,8 @@
 
 **How it showed.** Seven kinds were, such as one partitioned by a `uuid` or by `région`, and one upgraded from format 1 to 3.
 
-**Cause.** The library's parsers check an old spec as if it were new, and demand a sequence number of every snapshot. (By reading.)
+**Cause.** The `iceberg` crate checked an old spec as if it were new, and demanded a sequence number of every snapshot. The Avro library refused some names and misread UUIDs.
 
-**Tried.** Nothing yet.
+**Fix.** Manifests are decoded without those checks, and a missing sequence number is 0.
+
+**Cost.** None known.

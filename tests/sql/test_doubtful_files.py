@@ -155,7 +155,6 @@ def test_a_commit_that_the_catalog_lacks_is_not_read(cluster, tmp_path, triggere
 
 
 @trigger("unlistable")
-@known_bug("lakes-unlistable-log-is-absent", match=r"\[\(5,\)\], where")
 def test_data_beside_a_log_that_may_not_be_listed_is_refused(tmp_path, triggered):
     lake = Iceberg(tmp_path / "lake", pa.schema([("id", pa.int64())]))
     lake.table.append(pa.table({"id": [1, 2, 3]}))

@@ -150,7 +150,6 @@ def test_one_value_has_one_hour(ask, time):
 
 
 @pytest.mark.parametrize("last", ["03/13/2026", pytest.param("13/03/2026", id="control")])
-@known_bug("tables-one-value-overrules-a-column")
 def test_one_value_does_not_overrule_a_date_format(ask, last):
     answer = ask(
         "SELECT v FROM t WHERE id < 3 ORDER BY id", column("01/03/2026", "02/03/2026", last), date_format="dmy"
@@ -159,7 +158,6 @@ def test_one_value_does_not_overrule_a_date_format(ask, last):
 
 
 @pytest.mark.parametrize("other", ["2026-03-02 09:00:00+09:00", pytest.param("2026-03-02 09:00:00", id="control")])
-@known_bug("tables-one-value-overrules-a-column")
 def test_a_time_with_no_offset_is_not_moved_by_another_that_has_one(ask, other):
     answer = ask("SELECT hour(v) FROM t WHERE id = 1", column("2026-03-02 08:00:00", other), **TOKYO)
     check(answer, ["8"], or_says="offset|zone|UTC" if "+" in other else None)

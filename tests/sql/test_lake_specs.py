@@ -99,7 +99,6 @@ def ids_of(lake: Iceberg) -> list[tuple]:
 
 
 @pytest.mark.parametrize("name", [control("depot_id"), "depot-id", "Depot Name", "3pl"])
-@known_bug("lakes-partition-field-is-found-by-name")
 def test_an_iceberg_partition_column_has_its_values_whatever_its_name(tmp_path, name):
     lake = iceberg(tmp_path, {"id": [1, 2], name: ["a", "b"]}, partition_by=[name])
     assert owners_rows(lake) == [(1, "a"), (2, "b")]
@@ -109,7 +108,6 @@ def test_an_iceberg_partition_column_has_its_values_whatever_its_name(tmp_path, 
 
 @pytest.mark.parametrize("field", [control("dest_country"), "dest.country"])
 @pytest.mark.parametrize("suffix", ["", "_trunc"], ids=["identity", "truncate"])
-@known_bug("lakes-partition-field-is-found-by-name")
 def test_an_equality_delete_stays_in_its_partition(tmp_path, field, suffix):
     """Spark names a partition field of the member `dest.country` just so."""
     scans = pa.table({"id": [1, 1, 2], "dest": [{"country": it} for it in ("SE", "NO", "NO")]})
@@ -122,7 +120,6 @@ def test_an_equality_delete_stays_in_its_partition(tmp_path, field, suffix):
 
 
 @pytest.mark.parametrize("added", [control("weight"), "KG"])
-@known_bug("lakes-column-matched-in-any-case")
 def test_a_new_iceberg_column_is_null_in_older_files(tmp_path, added):
     lake = iceberg(tmp_path, {"id": [1], "kg": [5]})
     lake.table.update_schema().add_column(added, LongType()).commit()
@@ -131,7 +128,6 @@ def test_a_new_iceberg_column_is_null_in_older_files(tmp_path, added):
 
 
 @pytest.mark.parametrize("added", [control("weight"), "KG"])
-@known_bug("lakes-column-matched-in-any-case")
 def test_a_dropped_column_of_an_imported_file_stays_dropped(tmp_path, added):
     old = pa.table({"id": [1], "kg": [5]})
     pq.write_table(old, tmp_path / "old.parquet")
@@ -144,7 +140,6 @@ def test_a_dropped_column_of_an_imported_file_stays_dropped(tmp_path, added):
 
 
 @pytest.mark.parametrize("format_version", [control("2"), "1"])
-@known_bug("lakes-reimported-file-keeps-statistics", match=r"\[\{'n': 0\}\] ==")
 def test_a_file_that_is_imported_again_has_its_new_rows(cluster, tmp_path, format_version):
     file, sizes = tmp_path / "today.parquet", set()
     lake = Iceberg(tmp_path, pa.schema({"id": pa.int64()}), **{"format-version": format_version})
@@ -163,7 +158,6 @@ def test_a_file_that_is_imported_again_has_its_new_rows(cluster, tmp_path, forma
 
 
 @pytest.mark.parametrize("keeps_old_log", [control(False), True])
-@known_bug("lakes-abandoned-delta-log-wins")
 def test_a_table_that_moved_from_delta_to_iceberg_is_not_read_by_its_old_log(tmp_path, keeps_old_log):
     first = pa.table({"id": [1, 2]})
     old = Delta(tmp_path, first.schema)
@@ -182,7 +176,6 @@ def test_a_table_that_moved_from_delta_to_iceberg_is_not_read_by_its_old_log(tmp
 
 
 @pytest.mark.parametrize("format_version", [control("2"), "1"])
-@known_bug("lakes-sound-iceberg-is-refused", match="Cannot create partition with name")
 def test_an_iceberg_table_is_read_after_a_partition_field_is_dropped(tmp_path, format_version):
     lake = iceberg(tmp_path, {"id": [1], "depot": ["a"]}, ["depot"], **{"format-version": format_version})
     lake.table.update_spec().remove_field("depot").commit()
@@ -191,7 +184,6 @@ def test_an_iceberg_table_is_read_after_a_partition_field_is_dropped(tmp_path, f
 
 
 @pytest.mark.parametrize("is_dropped", [control(False), True])
-@known_bug("lakes-sound-iceberg-is-refused", match="Cannot find partition source field")
 def test_an_iceberg_table_is_read_after_a_former_partition_column_is_dropped(tmp_path, is_dropped):
     """A delete by Spark then writes the old spec's manifest again, with the table's present schema in its header."""
     lake = iceberg(tmp_path, {"id": [1], "depot": ["a"]}, ["depot"])
@@ -204,13 +196,11 @@ def test_an_iceberg_table_is_read_after_a_former_partition_column_is_dropped(tmp
 
 
 @pytest.mark.parametrize("name", [control("region"), "région"])
-@known_bug("lakes-sound-iceberg-is-refused", match="Invalid field name")
 def test_an_iceberg_partition_column_may_have_any_letter(tmp_path, name):
     assert ids_of(iceberg(tmp_path, {"id": [1], name: ["a"]}, [name])) == [(1,)]
 
 
 @pytest.mark.parametrize("precision", [control(8), 9])
-@known_bug("lakes-sound-iceberg-is-refused", match="Unresolved schema reference")
 def test_two_iceberg_partition_fields_may_have_one_decimal_type(tmp_path, precision):
     """Iceberg's Java library defines a named Avro type once, and refers to it after that."""
     low, high = (pa.array([Decimal("1.50")], pa.decimal128(it, 2)) for it in (9, precision))
@@ -224,7 +214,6 @@ def test_two_iceberg_partition_fields_may_have_one_decimal_type(tmp_path, precis
 
 
 @pytest.mark.parametrize("partition_by", [control([]), ["tenant"]], ids=str)
-@known_bug("lakes-sound-iceberg-is-refused", match="is malformed")
 def test_an_iceberg_table_may_be_partitioned_by_a_uuid(tmp_path, partition_by):
     scans = pa.table({"id": [1], "tenant": pa.array([uuid.UUID(int=7**45).bytes], pa.uuid())})
     pq.write_table(scans, tmp_path / "old.parquet")
@@ -234,13 +223,11 @@ def test_an_iceberg_table_may_be_partitioned_by_a_uuid(tmp_path, partition_by):
 
 
 @pytest.mark.parametrize("year", [control(1970), 1969])
-@known_bug("lakes-sound-iceberg-is-refused", match="panicked")
 def test_an_iceberg_partition_may_be_an_instant_before_1970(tmp_path, year):
     assert ids_of(iceberg(tmp_path, {"id": [1], "at": [datetime(year, 6, 1, 0, 0, 0, 500, UTC)]}, ["at"])) == [(1,)]
 
 
 @pytest.mark.parametrize("first_format", [control("2"), "1"])
-@known_bug("lakes-sound-iceberg-is-refused", match="did not match any variant")
 def test_an_iceberg_table_is_read_after_its_upgrade_to_format_3(tmp_path, first_format):
     """pyiceberg writes no format 3. As in Spark's upgrade, a snapshot of format 1 is left without a sequence number."""
     lake = iceberg(tmp_path, {"id": [1]}, **{"format-version": first_format})

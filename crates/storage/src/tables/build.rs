@@ -11,7 +11,7 @@ use firstlight_model::api::TableDefinition;
 
 use super::column_names::same_name;
 use super::files::{FileEntry, Folder};
-use super::index::{Index, IndexedFiles, Layout, RefreshInfo};
+use super::index::{Index, IndexedFiles, Layout, READING_RULES, RefreshInfo};
 use super::inspection::{BlockSizes, InspectedTable, TableFiles, in_parallel};
 use super::names::{Compression, Suffix, is_known_not_to_be_data};
 use super::refresh::PreviousIndex;
@@ -71,6 +71,7 @@ pub fn index(
 
     let schema = Arc::new(Schema::new(fields));
     let refresh_info = RefreshInfo {
+        reading_rules: READING_RULES,
         schema_ids,
         numbering: previous.map(|previous| previous.numbering(&files, &inspected_files)).unwrap_or_default(),
         statistics_rules: parquet::STATISTICS_RULES,
@@ -83,7 +84,9 @@ pub fn index(
 
 /// The index of a table that has this schema and no files.
 pub fn without_rows(schema: Schema) -> Index {
-    let layout = Layout::new(TableDefinition::default(), Format::Parquet, Folder::default(), IndexedFiles::default());
+    let mut layout =
+        Layout::new(TableDefinition::default(), Format::Parquet, Folder::default(), IndexedFiles::default());
+    layout.refresh_info.reading_rules = READING_RULES;
     Index { layout, schema: Arc::new(Schema::new(schema.fields)) }
 }
 

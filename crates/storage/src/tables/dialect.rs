@@ -87,9 +87,14 @@ impl Conventions {
         self.contains(Conventions::DECIMAL_POINT) && self.contains(Conventions::DECIMAL_COMMA)
     }
 
-    /// An option is for the whole table, so it yields in a column whose values all follow another convention.
-    pub fn narrowed_by(self, given: Conventions) -> Conventions {
-        if given != Conventions::ANY && (self.contains(given) || self == Conventions::MIXED) { given } else { self }
+    /// An option is for the whole table, and one column may follow another convention. Both then stay open, so that a value
+    /// is read only if they cannot differ on it: one slip must not change what the column's other values mean.
+    pub fn with_option(self, given: Conventions) -> Conventions {
+        match given {
+            Conventions::ANY => self,
+            _ if self.contains(given) => given,
+            _ => Conventions(self.0 | given.0),
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::fmt::Display;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use firstlight_model::Failure;
@@ -85,17 +86,33 @@ pub fn check_above(folder: &Path) -> Result<(), Failure> {
     let true_folder = folder.canonicalize().unwrap_or_else(|_| folder.to_owned());
     for root in folder.ancestors().skip(1).chain(true_folder.ancestors().skip(1)) {
         for log in LOGS.iter().filter(|log| root.join(log.folder).is_dir()) {
-            if log.entry.is_none_or(|is_entry| has_entry_on_disk(&root.join(log.folder), is_entry)) {
-                return Err(refusal(log.format, root.display()));
+            match log.entry.map_or(Ok(true), |is_entry| has_entry_on_disk(&root.join(log.folder), is_entry)) {
+                Ok(true) => return Err(refusal(log.format, root.display())),
+                // Iceberg keeps its files in `data`. Beside any other folder, a private `metadata` is somebody else's.
+                Err(failure)
+                    if [folder, &true_folder].iter().any(|it| it.starts_with(root.join("data")))
+                        && log.folder == "metadata" =>
+                {
+                    return Err(failure);
+                }
+                _ => {}
             }
         }
     }
     Ok(())
 }
 
-/// Whether the folder exists, and has such an entry.
-pub fn has_entry_on_disk(folder: &Path, is_entry: fn(&str) -> bool) -> bool {
-    fs::read_dir(folder).into_iter().flatten().flatten().any(|it| is_entry(&it.file_name().to_string_lossy()))
+/// Whether the folder exists, and has such an entry. Fails if it exists and may not be listed.
+pub fn has_entry_on_disk(folder: &Path, is_entry: fn(&str) -> bool) -> Result<bool, Failure> {
+    match fs::read_dir(folder) {
+        Ok(entries) => Ok(entries.flatten().any(|it| is_entry(&it.file_name().to_string_lossy()))),
+        Err(_) if !folder.is_dir() => Ok(false),
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(Failure::Permanent(format!(
+            "cannot list {} ({error}), which may hold a log that says which files and rows count: let the nodes read it",
+            folder.display()
+        ))),
+        Err(error) => Err(Failure::Transient(format!("cannot list {}: {error}", folder.display()))),
+    }
 }
 
 /// The same in an object store. Credentials may be limited to the table's own prefix, so a listing that is denied is not

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Index, IndexedFiles, Layout, Part, PartId, flat};
+use super::{Index, IndexedFiles, Layout, Part, PartId, READING_RULES, flat};
 
 const MAGIC: &[u8] = b"FLTABLE";
 const ENCODING_VERSION: u8 = 6;
@@ -92,6 +92,7 @@ impl IndexRoot {
         let layout = &mut index.layout;
         layout.files = IndexedFiles::new(parts.collect::<Result<_, _>>()?);
         layout.is_outdated |= layout.has_unchecked_statistics() || layout.dialects.lack_styles();
+        index.layout.is_outdated |= index.reading_rules().is_some_and(|edition| edition < READING_RULES);
         Ok((index, version))
     }
 }

@@ -8,6 +8,7 @@
 //! | `part` | some neighbouring files, with their blocks and statistics |
 //! | `block_runs`, `pages` | the compact forms of those blocks, and of those statistics |
 //! | `cutting` | divides files into parts |
+//! | `reading_rules` | which indexes of earlier releases may give wrong values |
 //! | `encoding`, `flat` | the stored form, and those of earlier releases |
 
 mod block_runs;
@@ -17,6 +18,7 @@ mod flat;
 mod indexed_files;
 mod pages;
 mod part;
+mod reading_rules;
 
 use arrow::datatypes::SchemaRef;
 use firstlight_model::api::TableDefinition;
@@ -28,6 +30,7 @@ pub use self::encoding::IndexRoot;
 pub use self::indexed_files::IndexedFiles;
 pub use self::pages::{PAGE_BLOCKS, PagedStatistics};
 pub use self::part::{Part, PartId};
+pub use self::reading_rules::READING_RULES;
 use super::Format;
 use super::dialect::Dialects;
 use super::files::{FileEntry, Folder};
@@ -107,6 +110,9 @@ pub struct RefreshInfo {
     /// The [`STATISTICS_RULES`] under which the index was built.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub statistics_rules: u32,
+    /// The [`READING_RULES`] under which the index was built.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub reading_rules: u32,
 }
 
 impl RefreshInfo {

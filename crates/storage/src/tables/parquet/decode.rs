@@ -1,7 +1,7 @@
 //! Decodes one Parquet block. It yields exactly the number of rows that the index counted, or fails.
 
 use arrow::array::{ArrayRef, RecordBatchReader};
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use firstlight_model::Failure;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
@@ -14,12 +14,21 @@ use crate::tables::column_names::{find_field, same_name};
 use crate::tables::decoder::Decoder;
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
+use crate::tables::logged::LogFormat;
+
+/// Finds a table's column among those that are `stored` in a file. In Iceberg, one in another case is another column.
+fn find_stored<'a>(file: &OpenFile, stored: &'a Fields, name: &str) -> Option<(usize, &'a FieldRef)> {
+    match file.log_schema().map(|log| log.format) {
+        Some(LogFormat::Iceberg) => stored.find(name),
+        _ => find_field(stored, name),
+    }
+}
 
 /// Reads one column of a block in one piece. `None` unless the file stores it with a dictionary, in the table's type.
 pub fn read_dictionary(file: &OpenFile, block: Block, field: &Field) -> Result<Option<ArrayRef>, Failure> {
     guarded(file, || {
         let footer = footer::for_decoding(file, false)?;
-        let root = find_field(footer.schema().fields(), field.name());
+        let root = find_stored(file, footer.schema().fields(), field.name());
         let root = root.filter(|(_, stored)| stored.data_type() == field.data_type());
         let Some(leaf) = root.and_then(|(root, _)| footer::flat_leaves(footer.metadata())[root]) else {
             return Ok(None);
@@ -53,6 +62,8 @@ pub fn open(
     };
     if !fields.is_empty() {
         let footer = guarded(file, || footer::for_decoding(file, false))?;
+        let is_stored = |field: &&FieldRef| find_stored(file, footer.schema().fields(), field.name()).is_some();
+        let fields = &Vec::from_iter(fields.iter().filter(is_stored).cloned());
         let (columns, roots) = (footer.parquet_schema().root_schema().get_fields(), footer::roots_of(&footer, fields));
         if let Some(field) = roots.iter().map(|&root| footer.schema().field(root)).find(|it| has_interval(it)) {
             // The `parquet` crate would silently drop the months.
@@ -124,7 +135,7 @@ struct ParquetDecoder {
 
 impl Decoder for ParquetDecoder {
     fn position(&self, name: &str) -> Option<usize> {
-        Some(find_field(self.reader.as_ref()?.schema().fields(), name)?.0)
+        Some(find_stored(&self.file, self.reader.as_ref()?.schema().fields(), name)?.0)
     }
 
     fn next_rows(&mut self) -> Result<Option<(usize, Vec<ArrayRef>)>, Failure> {

@@ -133,11 +133,12 @@ fn inspect_entry(listing: &TableFiles, entry: &FileEntry, budget: &ReadBudget) -
         transactional::check_footer(&listing.folder.path_of(entry), footer.metadata().file_metadata())?;
     }
     let nans = guarded(&file, || Ok(nans::find(&file, || listing.folder.open(entry), footer.metadata(), budget)))?;
-    guarded(&file, || inspect_file(entry, &footer, splitting, &nans))
+    guarded(&file, || inspect_file(entry, listing.declared, &footer, splitting, &nans))
 }
 
 fn inspect_file(
     entry: &FileEntry,
+    declared: Option<&Schema>,
     footer: &ArrowReaderMetadata,
     splitting: Splitting,
     nans: &Nans,
@@ -170,6 +171,15 @@ fn inspect_file(
         fields.push(Field::new(field.name(), data_type.clone(), true));
         if columns.insert(field.name().clone(), statistics).is_some() {
             return Err(ParquetError::General(format!("it has two columns called {}", field.name())));
+        }
+    }
+    // A log may have columns whose names differ only in case. One that the file lacks must not be taken for the other.
+    let declared = declared.map_or(&[][..], |schema| schema.fields());
+    for field in declared {
+        let is_twin = |other: &FieldRef| other.name() != field.name() && same_name(other.name(), field.name());
+        if entry.logged.is_some() && !columns.contains_key(field.name()) && declared.iter().any(is_twin) {
+            columns.insert(field.name().clone(), ColumnStatistics::unknown(field.data_type(), blocks.len()));
+            fields.push(field.as_ref().clone());
         }
     }
     Ok((fields.into(), InspectedFile::new(blocks, columns)))

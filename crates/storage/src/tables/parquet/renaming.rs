@@ -38,6 +38,8 @@ fn members(group: &Type, columns: &[LogColumn]) -> Result<Vec<TypePtr>> {
         let info = stored.get_basic_info();
         let is_it = |column: &&LogColumn| match column.id.filter(|_| info.has_id()) {
             Some(id) => id == info.id(),
+            // Iceberg's name mapping tells cases apart. Delta's names, which come with no id, do not.
+            None if column.id.is_some() => column.stored_names.iter().any(|name| name == info.name()),
             None => column.stored_names.iter().any(|name| same_name(name, info.name())),
         };
         match columns.iter().find(is_it) {

@@ -256,6 +256,9 @@ impl Table {
         if *text != TextOptions::default() {
             described = postcard::to_extend(text, described).map_err(unreadable)?;
         }
+        if let Some(edition @ 1..) = self.index.reading_rules() {
+            described = postcard::to_extend(&edition, described).map_err(unreadable)?;
+        }
         Ok(xxh3_128(&described))
     }
 

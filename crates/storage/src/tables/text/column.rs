@@ -12,8 +12,8 @@ use arrow::error::ArrowError;
 use firstlight_model::stream::EpochUnit;
 
 use super::json::{for_each_item, for_each_member};
-use super::spelling::{Meaning, Spelling, is_given_null};
-use super::sql_forms::{parse_epoch, parse_float, parse_integer, would_alter};
+use super::spelling::{Meaning, Spelling, ZONE_DOUBT, is_given_null};
+use super::sql_forms::{has_zone, parse_epoch, parse_float, parse_integer, would_alter};
 use super::time_forms::date_readings;
 use crate::tables::column_names::find_field;
 
@@ -28,6 +28,8 @@ pub struct ColumnBuilder {
     spelling: Option<Spelling>,
     /// See [`Spelling::agrees_with_sql`].
     agrees_with_sql: bool,
+    /// Whether every value must have an offset, or none may. Inference cannot tell the zone of a local time among instants.
+    expects_zone: Option<bool>,
     /// A value that was refused for having several meanings, and how to choose one.
     doubt: Option<(String, &'static str)>,
     /// The unit of a timestamp that is written as a number.
@@ -112,11 +114,16 @@ impl ColumnBuilder {
             DataType::UInt64 => Values::Decimals { values: Vec::new(), digits: 20, scale: 0 },
             _ => Values::Integers(Vec::new()),
         };
+        let checks_zones = is_inferred && spelling.is_some_and(|spelling| spelling.is_strict && spelling.is_read);
         ColumnBuilder {
             data_type: data_type.clone(),
             is_inferred,
             spelling: spelling.cloned(),
             agrees_with_sql: spelling.is_none_or(|spelling| spelling.agrees_with_sql(data_type)),
+            expects_zone: match data_type {
+                DataType::Timestamp(_, zone) if checks_zones => Some(zone.is_some()),
+                _ => None,
+            },
             doubt: None,
             epoch: None,
             has_used_epoch: false,
@@ -200,6 +207,12 @@ impl ColumnBuilder {
     fn push_in_sql_form(&mut self, text: &str, trimmed: &str) -> bool {
         let data_type = &self.data_type;
         if self.is_inferred && would_alter(data_type, trimmed) {
+            return false;
+        }
+        if self.expects_zone.is_some_and(|expected| expected != has_zone(trimmed)) {
+            if parse_integer(data_type, trimmed).is_some() {
+                self.doubt.get_or_insert_with(|| (trimmed.to_owned(), ZONE_DOUBT));
+            }
             return false;
         }
         let pushed = match &mut self.values {

@@ -43,11 +43,12 @@ pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> 
     let wanted = held.clone().enumerate().filter(|(_, found)| found.is_some_and(|(at, _)| columns.contains(&at)));
     let is_inferred = index.layout.definition.schema.is_none();
     let options = Arc::new(index.layout.definition.text.clone());
+    let is_strict = index.layout.refresh_info.reading_rules > 0;
     let builders = held.enumerate().map(|(position, found)| {
         let (at, field) = found?;
         let notation = dialect.style.as_ref().map(|style| style.notations[position]);
         let is_read = columns.contains(&at);
-        let spelling = notation.map(|notation| Spelling { notation, options: options.clone(), is_read });
+        let spelling = notation.map(|notation| Spelling { notation, options: options.clone(), is_read, is_strict });
         Some(ColumnBuilder::spelled(field.data_type(), is_inferred, spelling.as_ref()))
     });
     let widest_cells = index.schema.fields().iter().map(|field| cells_of(field.data_type())).max().unwrap_or(1);

@@ -213,12 +213,13 @@ impl Evidence {
     pub fn notation(&self, earlier: Notation, given: Notation, usual_mark: Conventions) -> Notation {
         let mut shown = self.shown_notation();
         shown &= earlier;
-        let numbers = match shown.numbers.narrowed_by(given.numbers) {
+        let numbers = match shown.numbers.with_option(given.numbers) {
+            numbers if given.numbers != Conventions::ANY => numbers,
             open if open.has_both_decimal_marks() && usual_mark != Conventions::ANY => usual_mark,
             open if self.has_point && open.has_both_decimal_marks() => Conventions::DECIMAL_POINT,
             numbers => numbers,
         };
-        Notation { dates: shown.dates.narrowed_by(given.dates), numbers }
+        Notation { dates: shown.dates.with_option(given.dates), numbers }
     }
 
     /// What the values alone leave open.

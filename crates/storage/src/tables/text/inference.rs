@@ -4,7 +4,9 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 
-use super::sql_forms::{DATE_BYTES, has_more_digits_than, is_code, is_rounded_by_float, parse_float, parse_integer};
+use super::sql_forms::{
+    DATE_BYTES, has_more_digits_than, has_zone, is_code, is_rounded_by_float, parse_float, parse_integer,
+};
 use crate::tables::types::{TIMESTAMP, TIMESTAMP_NS};
 
 /// The narrowest type of the values seen so far.
@@ -39,7 +41,7 @@ impl TimeUnits {
         TimeUnits {
             micros: !has_more_digits_than(&TIMESTAMP, text),
             nanos: micros.abs() < i64::MAX / 1000 && !has_more_digits_than(&TIMESTAMP_NS, text),
-            is_zoned: text.bytes().skip(DATE_BYTES + 1).any(|byte| !byte.is_ascii_digit() && !b":.".contains(&byte)),
+            is_zoned: has_zone(text),
         }
     }
 

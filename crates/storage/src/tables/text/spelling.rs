@@ -24,6 +24,12 @@ const DATE_DOUBT: &str = "Its column does not show the order of day, month and y
      mdy or ymd, or keep it as text with --schema";
 const NUMBER_DOUBT: &str = "Its column does not show which is the decimal mark: give --decimal-comma, or \
      --decimal-comma=false if commas group thousands";
+const DATE_CONFLICT: &str = "Other values of its column contradict --date-format: mend them, change the option, or give \
+     the types with --schema, which follows the option and makes those values bad records";
+const NUMBER_CONFLICT: &str = "Other values of its column contradict --decimal-comma: mend them, change the option, or \
+     give the types with --schema, which follows the option and makes those values bad records";
+pub const ZONE_DOUBT: &str = "Its column has times with an offset and times without one: mend them, or give its type with \
+     --schema. TIMESTAMPTZ takes a time without an offset as UTC, and VARCHAR keeps each as it is written";
 
 /// How one column's values are spelled.
 #[derive(Clone)]
@@ -32,6 +38,8 @@ pub struct Spelling {
     pub options: Arc<TextOptions>,
     /// Whether the query reads the column. Otherwise it does not matter which meaning a value has.
     pub is_read: bool,
+    /// False for an index from before the first edition of the reading rules. A job that has pinned one keeps its rows.
+    pub is_strict: bool,
 }
 
 /// What a value means in its column.
@@ -50,6 +58,7 @@ impl Spelling {
         match data_type {
             DataType::Date32 | DataType::Timestamp(..) => date_pattern(&self.options).is_none(),
             _ if data_type.is_integer() || !data_type.is_numeric() => true,
+            _ if self.contradicts_decimal_option() => false,
             _ => ![Conventions::DECIMAL_COMMA, Conventions::MIXED].contains(&self.notation.numbers),
         }
     }
@@ -57,14 +66,35 @@ impl Spelling {
     pub fn meaning(&self, data_type: &DataType, text: &str) -> Meaning {
         match data_type {
             _ if is_usual_null(text) => Meaning::Null,
-            DataType::Date32 | DataType::Timestamp(..) => {
-                let given = date_pattern(&self.options).and_then(|pattern| by_pattern(text, pattern));
-                given.map_or_else(|| self.choose(self.notation.dates, date_readings(text), DATE_DOUBT), Meaning::Value)
-            }
+            DataType::Date32 | DataType::Timestamp(..) => self.meaning_of_date(text),
             DataType::Time64(_) => time_of_day(text).map_or(Meaning::None, Meaning::Value),
-            _ if data_type.is_numeric() => self.choose(self.notation.numbers, number_readings(text), NUMBER_DOUBT),
+            _ if data_type.is_numeric() => {
+                let doubt = if self.options.decimal_comma.is_some() { NUMBER_CONFLICT } else { NUMBER_DOUBT };
+                match self.choose(self.notation.numbers, number_readings(text), doubt) {
+                    // A form that only SQL has, such as `.5`, is in no doubt.
+                    Meaning::None if self.contradicts_decimal_option() => Meaning::Value(text.to_owned()),
+                    meaning => meaning,
+                }
+            }
             _ => Meaning::None,
         }
+    }
+
+    fn contradicts_decimal_option(&self) -> bool {
+        self.options.decimal_comma.is_some() && self.notation.numbers.has_both_decimal_marks()
+    }
+
+    fn meaning_of_date(&self, text: &str) -> Meaning {
+        let doubt = match date_pattern(&self.options) {
+            Some(pattern) if let Some(value) = by_pattern(text, pattern) => return Meaning::Value(value),
+            // To read it would be to read one column in two orders.
+            Some(pattern) if self.is_strict && by_pattern(text, &with_day_and_month_swapped(pattern)).is_some() => {
+                return Meaning::None;
+            }
+            None if self.options.date_format.is_some() => DATE_CONFLICT,
+            _ => DATE_DOUBT,
+        };
+        self.choose(self.notation.dates, date_readings(text), doubt)
     }
 
     fn choose<const N: usize>(&self, of: Conventions, readings: [Option<String>; N], doubt: &'static str) -> Meaning {
@@ -74,6 +104,20 @@ impl Spelling {
             first => first.map_or(Meaning::None, Meaning::Value),
         }
     }
+}
+
+fn with_day_and_month_swapped(pattern: &str) -> String {
+    let mut is_specifier = false;
+    let swap = |letter| {
+        let swapped = match letter {
+            'd' | 'e' if is_specifier => 'm',
+            'm' if is_specifier => 'd',
+            other => other,
+        };
+        is_specifier = if is_specifier { "-_0".contains(letter) } else { letter == '%' };
+        swapped
+    };
+    pattern.chars().map(swap).collect()
 }
 
 /// Whether the text is NULL in a column of any type but text, where `NA` may be Namibia.

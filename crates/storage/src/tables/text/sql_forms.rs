@@ -33,6 +33,11 @@ pub fn has_more_digits_than(data_type: &DataType, text: &str) -> bool {
     fraction.skip(digits).any(|digit| digit != b'0')
 }
 
+/// Whether a timestamp has a zone or an offset after its time of day.
+pub fn has_zone(text: &str) -> bool {
+    text.bytes().skip(DATE_BYTES + 1).rev().any(|byte| !matches!(byte, b'0'..=b'9' | b':' | b'.'))
+}
+
 /// Whether the text is like a postal code, a telephone number or a long serial number, which no number can hold.
 pub fn is_code(text: &str) -> bool {
     let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();

@@ -127,8 +127,10 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
         table_id: configuration.metadata().id().to_owned(),
         schema: Arc::new(LogSchema { format: LogFormat::Delta, columns }),
     };
+    let mirrors = configuration.metadata().configuration().get("delta.universalFormat.enabledFormats");
+    let is_mirrored = mirrors.is_some_and(|formats| formats.contains("iceberg"));
     let deletes = Box::new(DeletionVectors { log, by_file });
-    Ok(Commit { name: snapshot.version().to_string(), state, polled_files: 0, root, files, deletes })
+    Ok(Commit { name: snapshot.version().to_string(), state, polled_files: 0, is_mirrored, root, files, deletes })
 }
 
 impl Log {

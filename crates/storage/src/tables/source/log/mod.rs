@@ -10,6 +10,7 @@ mod deletion_vector;
 mod delta;
 mod iceberg;
 mod places;
+mod second_log;
 
 use std::collections::HashMap;
 use std::fmt::Display;
@@ -22,9 +23,11 @@ use roaring::RoaringBitmap;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::second_log::SecondLog;
 use super::{CHEAP_FILES_MAX, Occasion, Snapshot, SnapshotSource, SourceState};
 use crate::objects::{self, Address};
 use crate::tables::files::{FileEntry, Folder};
+use crate::tables::index::READING_RULES;
 use crate::tables::indexing::indexing_threads;
 use crate::tables::inspection::BlockSizes;
 use crate::tables::logged::{DeletedRows, LogFormat, LogSchema, LoggedFile, PartitionValue};
@@ -34,6 +37,7 @@ use crate::tables::{Format, Table, build};
 /// How often a log that is cleaned up while it is read is read again.
 const ATTEMPTS_MAX: usize = 8;
 
+#[derive(Clone)]
 pub(super) struct LogSource {
     pub(super) format: LogFormat,
     pub(super) definition: TableDefinition,
@@ -46,6 +50,8 @@ struct Commit {
     state: SourceState,
     /// How many files a poll lists.
     polled_files: usize,
+    /// Whether its writers keep a copy of it in the other format, as Delta's UniForm does.
+    is_mirrored: bool,
     root: Root,
     files: Vec<DataFile>,
     deletes: Box<dyn Deletes>,
@@ -90,12 +96,8 @@ pub(super) fn detect(path: &str) -> Result<Option<LogFormat>, Failure> {
 #[async_trait]
 impl SnapshotSource for LogSource {
     async fn poll(&self, known_commit: Option<String>) -> Result<SourceState, Failure> {
-        let (format, definition) = (self.format, self.definition.clone());
-        objects::blocking(move || match format {
-            LogFormat::Delta => delta::poll(&definition, known_commit.as_deref()),
-            LogFormat::Iceberg => iceberg::poll(&definition.path),
-        })
-        .await
+        let source = self.clone();
+        objects::blocking(move || source.state(known_commit.as_deref())).await
     }
 
     fn snapshot(&self, previous: Option<&Table>, _: Occasion) -> Result<Snapshot, Failure> {
@@ -132,16 +134,33 @@ impl SnapshotSource for LogSource {
 }
 
 impl LogSource {
-    fn try_snapshot(&self, previous: Option<&Table>) -> Result<Snapshot, Failure> {
-        let Commit { name, state, polled_files, root, files, deletes } = match self.format {
-            LogFormat::Delta => delta::read(&self.definition)?,
-            LogFormat::Iceberg => iceberg::read(&self.definition)?,
+    fn state(&self, known_commit: Option<&str>) -> Result<SourceState, Failure> {
+        let state = match self.format {
+            LogFormat::Delta => delta::poll(&self.definition, known_commit)?,
+            LogFormat::Iceberg => iceberg::poll(&self.definition.path)?,
         };
+        Ok(SecondLog::beside(self)?.map_or(state, |second| second.state_with(state)))
+    }
+
+    fn read(&self) -> Result<Commit, Failure> {
+        match self.format {
+            LogFormat::Delta => delta::read(&self.definition),
+            LogFormat::Iceberg => iceberg::read(&self.definition),
+        }
+    }
+
+    fn try_snapshot(&self, previous: Option<&Table>) -> Result<Snapshot, Failure> {
+        let Commit { name, state, polled_files, is_mirrored, root, files, deletes } = self.read()?;
+        let second_log = SecondLog::beside(self)?;
+        let state = second_log.as_ref().map_or(state, |second| second.state_with(state));
         let previous = previous.filter(|previous| {
             let has_same_columns = previous.index.layout.folder.log_schema.as_ref() == Some(&root.schema);
             has_same_columns && previous.definition().reads_like(&self.definition) && !previous.is_outdated()
         });
         let entries = root.entries(files, &*deletes, previous)?;
+        if let Some(second_log) = second_log.filter(|_| !is_mirrored) {
+            second_log.check_agrees(&entries)?;
+        }
         // A poll lists no data file, but a query that finds a change must wait for the new version.
         let is_cheap_to_poll = entries.len().max(polled_files) <= CHEAP_FILES_MAX;
         let table = root.index(&self.definition, entries, previous)?;
@@ -182,7 +201,10 @@ impl Root {
     /// A digest of all that decides which of a file's columns a name stands for.
     fn reading_digest(&self) -> u128 {
         let mapped = Vec::from_iter(self.schema.columns.iter().filter(|column| !column.is_unmapped()));
-        digest(&(&self.table_id, mapped))
+        match self.schema.format {
+            LogFormat::Delta => digest(&(&self.table_id, mapped)),
+            LogFormat::Iceberg => digest(&(&self.table_id, mapped, READING_RULES)),
+        }
     }
 
     fn index(

@@ -79,7 +79,7 @@ pub(super) fn list(folder: &str, is_wanted: fn(&str) -> bool) -> Result<Vec<(Str
 /// Whether `root` has a `folder` with such an entry.
 pub(super) fn has_any(root: &str, folder: &'static str, is_entry: fn(&str) -> bool) -> Result<bool, Failure> {
     let Some(root) = Address::parse(root)? else {
-        return Ok(transactional::has_entry_on_disk(&Path::new(root).join(folder), is_entry));
+        return transactional::has_entry_on_disk(&Path::new(root).join(folder), is_entry);
     };
     objects::wait(async move {
         // HDFS refuses to look below a file.

@@ -1,8 +1,12 @@
 //! Converts Iceberg's schemas and partition values to ours.
 
-use arrow::datatypes::{DataType, TimeUnit};
-use iceberg::spec::{Literal, MappedField, NestedFieldRef, PrimitiveLiteral, PrimitiveType, Type};
+use apache_avro::types::Value;
+use arrow::datatypes::{DataType, Decimal128Type, DecimalType, TimeUnit};
+use arrow::temporal_conversions::{date32_to_datetime, time64us_to_time};
+use chrono::{DateTime, Utc};
+use iceberg::spec::{MappedField, NestedFieldRef, PrimitiveType, Type};
 
+use super::manifest_file::integer_of;
 use crate::tables::logged::{LogColumn, LogType, PartitionValue};
 
 /// `mapping` names these fields in the files that were imported without field ids.
@@ -49,16 +53,43 @@ fn type_of(primitive: &PrimitiveType) -> DataType {
 }
 
 /// A value keeps its form when its type is promoted, so that partitions of different ages can be compared.
-pub(super) fn value_of(literal: Option<&Literal>, of_type: &Type) -> iceberg::Result<PartitionValue> {
-    Ok(PartitionValue::Text(match literal {
-        None => return Ok(PartitionValue::Null),
-        Some(Literal::Primitive(PrimitiveLiteral::Binary(bytes))) => return Ok(PartitionValue::Bytes(bytes.clone())),
-        // JSON has no NaN.
-        Some(Literal::Primitive(PrimitiveLiteral::Float(float))) => f64::from(float.0).to_string(),
-        Some(Literal::Primitive(PrimitiveLiteral::Double(float))) => float.to_string(),
-        Some(other) => match other.clone().try_into_json(of_type)? {
-            serde_json::Value::String(text) => text,
-            json => json.to_string(),
+/// `None` if it is not of its type.
+pub(super) fn value_of(stored: &Value, of_type: Option<&PrimitiveType>) -> Option<PartitionValue> {
+    Some(PartitionValue::Text(match stored {
+        Value::Null => return Some(PartitionValue::Null),
+        Value::Boolean(boolean) => boolean.to_string(),
+        Value::Float(float) => f64::from(*float).to_string(),
+        Value::Double(float) => float.to_string(),
+        Value::String(text) => text.clone(),
+        Value::Bytes(bytes) | Value::Fixed(_, bytes) => match of_type {
+            Some(PrimitiveType::Uuid) => uuid::Uuid::from_slice(bytes).ok()?.to_string(),
+            Some(&PrimitiveType::Decimal { scale, .. }) => {
+                let mut extended = [if *bytes.first()? < 0x80 { 0 } else { 0xff }; 16];
+                extended[16_usize.checked_sub(bytes.len())?..].copy_from_slice(bytes);
+                Decimal128Type::format_decimal(
+                    i128::from_be_bytes(extended),
+                    Decimal128Type::MAX_PRECISION,
+                    scale as i8,
+                )
+            }
+            _ => return Some(PartitionValue::Bytes(bytes.clone())),
         },
+        other => text_of_integer(integer_of(other)?, of_type)?,
     }))
+}
+
+fn text_of_integer(integer: i64, of_type: Option<&PrimitiveType>) -> Option<String> {
+    // A column of instants is in UTC, so its values need no offset.
+    let in_utc = |time: DateTime<Utc>| time.naive_utc().to_string();
+    Some(match of_type {
+        Some(PrimitiveType::Date) => date32_to_datetime(integer.try_into().ok()?)?.date().to_string(),
+        Some(PrimitiveType::Time) => time64us_to_time(integer)?.to_string(),
+        Some(PrimitiveType::Timestamp | PrimitiveType::Timestamptz) => {
+            in_utc(DateTime::from_timestamp_micros(integer)?)
+        }
+        Some(PrimitiveType::TimestampNs | PrimitiveType::TimestamptzNs) => {
+            in_utc(DateTime::from_timestamp_nanos(integer))
+        }
+        _ => integer.to_string(),
+    })
 }

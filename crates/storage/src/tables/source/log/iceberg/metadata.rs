@@ -19,7 +19,7 @@ use crate::tables::source::SourceState;
 use crate::tables::source::log::{digest, places, refusal};
 use crate::tables::transactional::{is_iceberg_metadata, is_of_iceberg_log};
 
-const FOLDER: &str = "metadata";
+pub const FOLDER: &str = "metadata";
 const HINT: &str = "version-hint.text";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
@@ -80,7 +80,7 @@ impl Metadata {
     }
 
     fn parse(place: &str, json: &[u8], state: SourceState) -> Result<Metadata, Failure> {
-        let (table, outline): (TableMetadata, Outline) = (parse(place, json)?, parse(place, json)?);
+        let (table, outline): (TableMetadata, Outline) = (parse_table(place, json)?, parse(place, json)?);
         let branches = outline.refs.into_iter().flatten().filter(|(_, it)| it.is_branch()).map(|(name, _)| name);
         let found_in = place.rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix(FOLDER)?.strip_suffix('/'));
         let root = places::of_uri(found_in.unwrap_or(table.location()));
@@ -175,6 +175,18 @@ impl MetadataFile {
         MultiGzDecoder::new(&stored[..]).read_to_end(&mut json).map_err(|error| refusal(&self.place, error))?;
         Ok(json.into())
     }
+}
+
+/// A snapshot from before the table left format 1 has no sequence number, which means 0. The library demands one.
+fn parse_table(place: &str, json: &[u8]) -> Result<TableMetadata, Failure> {
+    parse(place, json).or_else(|failure| {
+        let mut table: serde_json::Value = parse(place, json)?;
+        let snapshots = table.get_mut("snapshots").and_then(|it| it.as_array_mut()).into_iter().flatten();
+        for snapshot in snapshots.filter_map(|it| it.as_object_mut()) {
+            snapshot.entry("sequence-number").or_insert(0.into());
+        }
+        serde_json::from_value(table).map_err(|_| failure)
+    })
 }
 
 fn parse<T: DeserializeOwned>(place: &str, json: &[u8]) -> Result<T, Failure> {

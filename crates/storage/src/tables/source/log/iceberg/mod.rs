@@ -1,15 +1,16 @@
-//! Reads a snapshot of an Iceberg table. The `iceberg` crate parses its metadata and its manifests.
+//! Reads a snapshot of an Iceberg table. The `iceberg` crate parses its metadata and its lists of manifests.
 //!
 //! | Module | Role |
 //! | --- | --- |
 //! | `metadata`, `rest` | finds the table's current metadata: in its folder, or through a catalog |
-//! | `manifests` | lists a snapshot's data files and delete files |
+//! | `manifests`, `manifest_file` | lists a snapshot's data files and delete files |
 //! | `columns` | its schema and its partition values |
 //! | `deletes`, `equality` | which delete files apply to a data file, and which of its rows they delete |
 
 mod columns;
 mod deletes;
 mod equality;
+mod manifest_file;
 mod manifests;
 mod metadata;
 mod rest;
@@ -21,7 +22,7 @@ use iceberg::spec::{DataContentType, SchemaRef, SnapshotRef};
 use self::deletes::DeleteFiles;
 use self::manifests::Files;
 use self::metadata::Metadata;
-pub(super) use self::metadata::{is_named_directly, is_root, poll};
+pub(super) use self::metadata::{FOLDER as LOG_FOLDER, is_named_directly, is_root, poll};
 use super::{Commit, DataFile, refusal};
 
 pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
@@ -39,13 +40,21 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
     let files = deletes.data.iter().map(|entry| DataFile {
         path: entry.path.clone(),
         size_bytes: entry.size_bytes,
-        written: entry.sequence,
+        written: entry.added_by,
         partition_values: entry.partition_values.clone(),
         deletes_origin: deletes.origin_of(entry),
     });
     // Iceberg itself writes -1 for a table that has no snapshot yet.
     let name = snapshot.map_or(-1, |snapshot| snapshot.snapshot_id()).to_string();
-    Ok(Commit { name, state, polled_files, root, files: files.collect(), deletes: Box::new(deletes) })
+    Ok(Commit {
+        is_mirrored: false,
+        name,
+        state,
+        polled_files,
+        root,
+        files: files.collect(),
+        deletes: Box::new(deletes),
+    })
 }
 
 /// The snapshot that has this id, tag or branch, and its schema. Only a branch has the table's current one.
