@@ -83,6 +83,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 09 [How much of DataFusion to use](09-sql.md)
 - 14 [Users' programs: trust them with as little as possible](14-programs-and-output.md)
 - 19 [Cutting SQL into stages](19-sql-stages.md)
+- 600 [Where rows go that may go anywhere](600-where-free-rows-go.md)
 - 22 [What did not fit: hot keys, large answers and percentiles](22-what-did-not-fit.md)
 - 60 [An allow-list of syntax, and names that keep their meaning](60-allowed-syntax.md)
 - 66 [Containing a greedy query](66-containing-a-query.md)
@@ -102,6 +103,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 330 [A top k's sampled rows travel as rows](330-sparse-pages.md)
 - 331 [A refresh from the keys that changed](331-refreshing-from-changes.md)
 - 332 [Large state's CPU: what a lasting table would gain](332-large-state-a-third-time.md)
+- 630 [No circle of waits](630-no-circle-of-waits.md)
+- 631 [Who pays for a shortage of memory](631-who-pays-for-a-shortage.md)
 
 ## Estimates, and the wait for one
 
@@ -172,8 +175,13 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 452 [What a drained record costs](452-what-a-drained-record-costs.md)
 - 453 [Halts and resumptions in the simulator](453-simulating-resumptions.md)
 - 550 [The soak alone, and a sample that keeps up](550-a-sample-that-keeps-up.md)
+- 650 [Room for what estimates lack](650-room-for-what-estimates-lack.md)
 - 551 [Halts, new partitions and restarts under faults](551-halts-growth-and-restarts-under-faults.md)
 - 552 [The drain again, and streams against their goals](552-streams-against-their-goals.md)
+- 610 [A log that goes back](610-a-log-that-goes-back.md)
+- 611 [Resends across new columns](611-resends-across-new-columns.md)
+- 612 [How far a pause takes a load's watermark](612-the-end-of-a-load.md)
+- 655 [What a window may claim](655-what-a-window-may-claim.md)
 
 ## Stores and operations
 
@@ -204,6 +212,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 186 [What the lakes' libraries cost, and how little of them is used](186-the-lakes-libraries.md)
 - 187 [History and a live stream](187-history-and-a-live-stream.md)
 - 188 [What the bytes can tell of a compaction, and of a commit](188-what-the-bytes-can-tell.md)
+- 601 [Choosing a folder's files together](601-choosing-a-folders-files-together.md)
 
 ## Clients
 
@@ -220,6 +229,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 372 [A million rows again](372-a-million-rows-again.md)
 - 431 [A merge on all threads, and the page's last faults](431-a-merge-on-all-threads.md)
 - 260 [Views and saved tables](260-views-and-saved-tables.md)
+- 620 [A saved table is a sealed list of files](620-sealed-tables.md)
+- 621 [One outcome for a change to the catalog](621-one-outcome-for-a-change.md)
 - 371 [Uploads that lose nothing, and dropped tables that stay bounded](371-uploads-and-dropped-tables.md)
 - 261 [Skipping blocks through subqueries](261-skipping-through-subqueries.md)
 - 360 [Joins by cost](360-joins-by-cost.md)
@@ -231,6 +242,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 442 [Four slow queries](442-four-slow-queries.md)
 - 540 [The last retry, and the size of the front end](540-the-last-retry.md)
 - 541 [The slowest queries again, and where the SQL goals stand](541-the-slowest-queries-again.md)
+- 640 [One order for a window's peers](640-one-order-for-peers.md)
+- 641 [Conversions that nobody wrote](641-conversions-that-nobody-wrote.md)
 
 ## Tests and audits
 

@@ -5,6 +5,7 @@ import subprocess
 import time
 from contextlib import suppress
 
+import numpy as np
 import pandas as pd
 import psycopg
 import pytest
@@ -33,7 +34,6 @@ def db(cluster):
 
 
 @pytest.mark.parametrize("relation", ["view", "folder", "control"])
-@known_bug("clients-catalog-has-old-types", match=r"\[1, 2\] == \[1, 2.75")
 def test_a_client_that_reads_the_catalog_gets_the_latest_values(cluster, db, tmp_path, relation):
     """A column of whole numbers gains fractions: by a new upload below a view, or by a new Parquet file."""
     if relation == "folder":
@@ -85,8 +85,12 @@ UNTYPED = {
 }
 
 
-@pytest.mark.parametrize("case", UNTYPED)
-@known_bug("clients-parameter-falls-back-to-text", match="assert '16")
+UNIT_AS_A_PARAMETER = pytest.param(
+    "date_part", marks=known_bug("clients-parameter-falls-back-to-text", match="assert '16")
+)
+
+
+@pytest.mark.parametrize("case", [UNIT_AS_A_PARAMETER if case == "date_part" else case for case in UNTYPED])
 def test_jdbcs_timestamp_keeps_its_time_of_day(cluster, db, tmp_path, case):
     (tmp_path / "hours.csv").write_text("at,n\n" + "".join(f"2026-01-01 {it:02}:00:00,{it}\n" for it in range(24)))
     db.upload_table("hours", tmp_path / "hours.csv")
@@ -104,7 +108,6 @@ def test_jdbcs_timestamp_keeps_its_time_of_day(cluster, db, tmp_path, case):
 
 
 @cases("create_table")
-@known_bug("clients-parameter-falls-back-to-text", match="assert 1 == 0")
 def test_an_untyped_number_is_not_rounded(cluster, case):
     with session(cluster) as connection:
         connection.execute("CREATE OR REPLACE TABLE charges AS SELECT 0.10::DECIMAL(10,2) AS charge")
@@ -143,12 +146,12 @@ def test_set_local_lasts_for_the_statements_of_its_message(cluster, case):
 MIXED = {
     "category_of_time_and_number": pd.Series([dt.datetime(2026, 1, 1), 45000], dtype="category"),
     "category_of_date_and_time": pd.Series([dt.date(2026, 1, 1), dt.datetime(2026, 1, 2, 12)], dtype="category"),
+    "half_float_and_integer": pd.Series([np.float16(1.5), 2049], dtype=object),
     "control": pd.Series([dt.datetime(2026, 1, 1), 45000], dtype=object),
 }
 
 
 @pytest.mark.parametrize("case", MIXED)
-@known_bug("clients-mixed-categories-are-altered", match="At index 1 diff|At index 0 diff")
 def test_a_frames_values_are_kept_or_refused(db, case):
     with suppress(TypeError):
         db.upload_table("mixed", pd.DataFrame({"at": MIXED[case]}))

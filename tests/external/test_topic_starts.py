@@ -7,7 +7,6 @@ import uuid
 import pytest
 
 from support import streams
-from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.live_stream import eventually, record, stream
 from support.watching import ALERT, count, events, seconds_of
@@ -33,7 +32,6 @@ def produce(kafka, topic, *records, producer=None) -> None:
 
 
 @pytest.mark.parametrize("case", ["open_transaction", "control"])
-@known_bug("streams-from-a-time-skips-open-transactions")
 def test_from_a_time_skips_no_committed_message(tmp_path, kafka, case):
     topic, producer = (
         new_topic(kafka),
@@ -55,7 +53,6 @@ def test_from_a_time_skips_no_committed_message(tmp_path, kafka, case):
 
 
 @pytest.mark.parametrize("case", ["before_the_first_record", "control"])
-@known_bug("windows-resumed-alert-starts-at-the-least-time")
 def test_an_alert_that_is_submitted_again_after_a_halt_has_real_windows(tmp_path, kafka, case):
     topic, began, sql = new_topic(kafka), time.time(), ALERT.format("2 seconds")
     with stream(tmp_path, "1s", {"kafka": kafka.addresses}, topic=topic, idle="1s") as cluster:

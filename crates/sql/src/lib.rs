@@ -41,6 +41,7 @@
 //! | `continuous` | Queries over `TUMBLE` and `HOP` |
 //! | `receipt` | The blocks of each chunk, for clients that check early answers |
 //! | `bad_records` | The count of the records that were skipped in tables that are read whole |
+//! | `mixed_zones` | The refusal of files whose times a query's zone would move |
 //! | `explain` | A plan, described for people |
 
 mod analysis;
@@ -50,6 +51,7 @@ mod error;
 mod execution;
 mod explain;
 mod language;
+mod mixed_zones;
 mod operators;
 mod physical;
 mod planning;
@@ -85,7 +87,7 @@ use self::planning::constants::Constants;
 pub use self::planning::derivation::Derivation;
 use self::planning::{forms, sizing};
 pub use self::receipt::plan_receipt;
-pub use self::statement::{CatalogStatement, InnerQuery};
+pub use self::statement::{CatalogStatement, InnerQuery, query_within};
 
 /// Lists the tables that a query mentions, each once and in lower case, so that the caller can fetch them.
 ///
@@ -144,6 +146,7 @@ pub struct Planned {
 pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
     let planned = Query::new(request, tables).and_then(|query| {
         let (_, plan) = with_constants(request, query.clone(), tables)?;
+        refuse_lost_branches(&plan, tables)?;
         let (schema, joined) = match query.window_call {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
             None => (query.schema_with_keys(), Vec::new()),
@@ -153,8 +156,19 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
     planned.map_err(|error| error.pointing_into(&request.sql))
 }
 
+/// Fails if a further branch of the plan's scan needs a lost file, as a node does for the first table of any job. Estimates
+/// would count the file's rows twice if it had merely been renamed.
+fn refuse_lost_branches(plan: &Plan, tables: &Tables) -> error::Result<()> {
+    for (name, own_blocks) in receipt::scanned_tables(plan, tables).into_iter().skip(1) {
+        let needed = firstlight_model::BlockSet::from_iter(plan.scan.needed()).relative_to(own_blocks);
+        needed.ranges().iter().try_for_each(|blocks| tables[name].refuse_lost(blocks.clone()))?;
+    }
+    Ok(())
+}
+
 /// Makes the stored plan, after putting into a batch query the values that can be read for it now. Also returns that query.
 fn with_constants(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
+    mixed_zones::check(request, &query)?;
     let (query, constants) =
         if request.skip_constants { (query, Constants::default()) } else { Constants::find(query)? };
     let (query, mut plan) = match query.window_call.clone() {
@@ -205,6 +219,11 @@ pub fn load(
 pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windowing) -> Result<Arc<dyn PaneProgram>> {
     let program = Query::of_job(sql, tables, plan).and_then(|it| continuous::WindowProgram::new(&it, plan, windowing));
     Ok(Arc::new(program.map_err(|error| error.pointing_into(sql))?))
+}
+
+/// Whether a continuous query keeps a meaning that a later edition of SQL has corrected. `tables` is as for [`load_per_window`].
+pub fn has_outdated_meaning(sql: &str, plan: &Plan, tables: &Tables) -> Result<bool> {
+    Query::is_outdated(sql, tables, plan).map_err(|error| error.pointing_into(sql))
 }
 
 /// Describes how a query would run, as `EXPLAIN` does.

@@ -122,10 +122,13 @@ pub struct Started {
     /// For a query, the columns that identify a row. The others are computed from aggregates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keys: Option<Vec<String>>,
+    /// The query's time zone, unless that is UTC. Its `TIMESTAMP` values are local times, though JSON writes them with a `Z`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_zone: Option<String>,
     /// The job's chunks, if a receipt was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanReceipt>,
-    /// Says so if a receipt was asked for, and its `plan` has been lost.
+    /// Says so if a receipt was asked for, and its `plan` has been lost, or if a continuous query has an outdated meaning.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
 }

@@ -12,6 +12,7 @@ use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
 use firstlight_protocol::{
     Assignment, HealthMessage, MapTaskId, Pull, ReduceTask, Report, Slice, Vitals, WaitlistMessage,
 };
+use firstlight_storage::streams::PlacedBatch;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +44,8 @@ pub(crate) enum PeerRequest {
     /// once the receiver reads.
     Slice { slice: Slice, is_paced: bool },
     /// The caller sends a partition's partial result at cut `seq`. The reply is an [`ACKNOWLEDGEMENT`].
-    PartialResult { reduce_task: ReduceTask, seq: u64 },
+    /// It is read only if the coordinator has `room_bytes` for it. A continuous job's is always read.
+    PartialResult { reduce_task: ReduceTask, seq: u64, room_bytes: Option<u64> },
     /// Fetches retained runs for a reducer that is being rebuilt. The reply is a label within `wanted` and its digest,
     /// then that partition's pages of it.
     RetainedRuns { partition: Partition, wanted: Label },
@@ -68,9 +70,8 @@ pub(crate) enum PeerRequest {
     Load,
     /// The receiver is to hand its work over and leave. The reply is an [`ACKNOWLEDGEMENT`].
     Drain,
-    /// The reply is whether the batch at this offset reuses another body's idempotency key. It comes once the receiver
-    /// has read that far in the log.
-    IsConflict { stream: StreamId, partition: u32, offset: u64 },
+    /// The reply is the verdict on this batch. It comes once the receiver's sequencer has read the batch.
+    Admission { stream: StreamId, placed: PlacedBatch },
     /// The reply is what the receiver has lately read of this stream in the metadata store.
     ReadStream { name: String, wants_heads: bool },
 }

@@ -13,7 +13,7 @@ use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::receipt::has_receipts;
-use crate::jobs::saving::table_report;
+use crate::jobs::report::table_report;
 use crate::scheduler::Priority;
 
 /// An answer whose rows are still Arrow. They are converted only by the node that serves a client.
@@ -40,9 +40,11 @@ pub(crate) async fn started_event(
         as_of: as_of(&job.plan),
         stream,
         keys,
+        time_zone: job.plan.options.time_zone.filter(|zone| !zone.is_utc()).map(|zone| zone.name().to_owned()),
         plan: None,
-        warnings: Vec::new(),
+        warnings: warnings_of_joined_tables(&job.plan),
     };
+    started.warnings.extend(loader.outdated_meaning(job).await);
     if !has_receipts(&job.plan) {
         return Ok(EncodedEvent::new(Event::Started(started)));
     }
@@ -50,6 +52,11 @@ pub(crate) async fn started_event(
     started.warnings.extend(started.plan.is_none().then(|| PLAN_LOST.to_owned()));
     // The receipt's size grows with the table, so it is encoded on the compute pool.
     loader.pool.run(Priority::Quick, async move { Ok(EncodedEvent::new(Event::Started(started))) }).await
+}
+
+/// What holds for every window of a continuous query. A batch job has these warnings in its answers instead.
+fn warnings_of_joined_tables(plan: &Plan) -> Vec<String> {
+    plan.freshness.values().filter(|_| plan.continuous.is_some()).flat_map(|it| it.warnings.clone()).collect()
 }
 
 fn as_of(plan: &Plan) -> BTreeMap<String, AsOf> {

@@ -34,8 +34,9 @@ use crate::cluster::wire::encode;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, short_summary, state_of};
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::partial_results::{WITHHELD, too_large};
 use crate::jobs::saving::Saver;
-use crate::jobs::{output, result};
+use crate::jobs::{output, report, result};
 use crate::metrics::Metrics;
 use crate::scheduler::Priority;
 
@@ -163,8 +164,8 @@ impl CoordinatorRunner {
             // With no last event, each follower falls back to reading the job state and the result itself.
             last_event = None;
         }
-        if has_outlived_build(&job_state) {
-            // Each follower goes on to the job that takes this one's place.
+        if has_outlived_build(&job_state) || report::may_be_corrected(&job.plan) {
+            // Each follower goes on to the job that takes this one's place, or reads the corrected report.
             last_event = None;
         }
         if let Some(Ending::Failed(why)) = job_state.ending
@@ -274,13 +275,22 @@ impl CoordinatorRunner {
         if !job.answers_at(&commit) {
             return Ok(FinishedCut::NO_ANSWER);
         }
-        let program = self.with_shared_store(|| self.loader.program(&job)).await?;
+        if partial_results.contains(&WITHHELD) {
+            tracing::info!(job = %job.id, "this cut has no answer: there is no memory for its partial results");
+            return if commit.complete { Err(too_large()) } else { Ok(FinishedCut::NO_ANSWER) };
+        }
+        // A failure to load is the job's, at any cut. But the program is not held between attempts, so it can be unloaded.
+        self.with_shared_store(|| self.loader.program(&job)).await?;
         // Finishing may write the job's output, so retry it: a transient disk error must not fail the whole job.
-        let attempt = || {
-            let (program, partial_results, coverage) = (program.clone(), partial_results.clone(), coverage_of(&commit));
-            self.loader.pool_for(&job).run_task(Priority::QuickOf(job.id), self.loader.account(&job), move || {
-                program.finish(&partial_results, &coverage)
-            })
+        let attempt = || async {
+            let (program, partial_results, coverage) =
+                (self.loader.program(&job).await?, partial_results.clone(), coverage_of(&commit));
+            let account = self.loader.account(&job);
+            let account = if commit.complete { account } else { account.for_early_answer() };
+            self.loader
+                .pool_for(&job)
+                .run_task(Priority::QuickOf(job.id), account, move || program.finish(&partial_results, &coverage))
+                .await
         };
         let mut finished = match self.with_shared_store(attempt).await {
             // An error on part of the data, such as a division by zero, may not occur on all of it. Skip this estimate.

@@ -10,6 +10,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 use firstlight_compute::budget::check_or_unwind;
+use firstlight_model::SqlEdition;
 use firstlight_storage::tables::sql_type_name;
 
 use super::catalog::Catalog;
@@ -21,7 +22,7 @@ use crate::semantics::CONFIG;
 pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
     let Syntax { mut statement, mentioned, aliases, .. } = Syntax::parse(sql)?;
     hidden_columns::exclude_from_stars(&mut statement, tables);
-    let plan = binder::plan(statement, &aliases, &Catalog::new(&mentioned, tables)?)?;
+    let plan = binder::plan(statement, &aliases, &Catalog::new(&mentioned, tables, SqlEdition::LATEST)?)?;
     // `None` where two places disagree. Such a parameter is bound as text, which each place reads in its own way.
     let mut types: HashMap<String, Option<DataType>> = HashMap::new();
     let mut decimals = HashMap::new();
@@ -122,12 +123,15 @@ fn parameter_in(expr: &Expr) -> (Option<&str>, Option<&DataType>) {
     }
 }
 
-/// The values from which `expr` picks its own.
+/// The values from which `expr` picks its own, and those that it compares in places where DataFusion infers nothing.
 fn choices_in(expr: &Expr) -> Vec<&Expr> {
     match expr {
         Expr::Case(case) => {
-            case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(AsRef::as_ref).collect()
+            let arms = case.when_then_expr.iter().flat_map(|(when, then)| [when, then]);
+            arms.chain(&case.expr).chain(&case.else_expr).map(AsRef::as_ref).collect()
         }
+        Expr::Between(Between { expr: value, .. }) => vec![value],
+        Expr::InList(test) => vec![&test.expr],
         Expr::ScalarFunction(call) if ["coalesce", "nvl", "nullif", "greatest", "least"].contains(&call.name()) => {
             call.args.iter().collect()
         }

@@ -17,6 +17,7 @@ use super::cardinality::Cardinality;
 use super::in_memory::{rows_in, scan_of};
 use super::limits::MAX_BYTES;
 use super::scan_filter::ScanFilter;
+use super::window::months;
 use super::{
     BlockScan, Expression, Grouping, Morsel, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput,
     Sink, WindowKernels, delegate, keys_of, repeats, shared_partition_keys, with_inputs,
@@ -247,7 +248,13 @@ pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatc
         (_, [input]) if let Some(shared) = SharedInput::of(plan) => {
             evaluate(&shared.body_over(&scan_of(input.clone(), shared.input.schema())?)?)
         }
-        (_, [input]) if let Some(window) = WindowKernels::of(plan) => window.run(input, None),
+        (_, [input]) if let Some(window) = WindowKernels::of(plan) => {
+            window.run(input, Order::of_peers(plan)?.as_ref())
+        }
+        (LogicalPlan::Window(window), [input]) => {
+            let rows = Order::of_peers(plan)?.map_or(Ok(input.clone()), |peers| peers.first(input, usize::MAX))?;
+            if months::are_in(plan) { months::run(window, &rows) } else { delegate::run(plan, vec![rows]) }
+        }
         (LogicalPlan::Union(_), _) => {
             // One branch may carry intervals. The rows of the others get NULLs in their place.
             let carried = inputs.iter().map(|it| &it.carried).max_by_key(|it| it.len()).cloned().unwrap_or_default();

@@ -22,6 +22,7 @@ mod decoded;
 mod decoder;
 mod dialect;
 mod fetching;
+mod file_list;
 mod files;
 mod globs;
 mod index;
@@ -34,10 +35,12 @@ mod names;
 mod packed;
 mod parquet;
 mod partitions;
+mod paths;
 mod reader;
 mod refresh;
 mod remote;
 mod sample;
+mod saved;
 mod scan_batch;
 mod seal;
 mod shared_read;
@@ -51,13 +54,16 @@ mod tests;
 mod text;
 mod transactional;
 mod types;
+mod walk;
 mod zone_map;
 
 pub use self::batches::BlockBatches;
 pub(crate) use self::caches::BlockName;
+pub use self::continuation::{continued_values, may_round};
 pub use self::decoded::DecodedColumns;
 pub use self::decoder::BATCH_ROWS;
 pub use self::fetching::Fetch;
+pub use self::file_list::FileList;
 pub use self::globs::root_of;
 pub use self::index::{IndexRoot, Part, PartId};
 pub use self::names::Format;
@@ -65,6 +71,7 @@ pub use self::packed::{
     PackedColumn, Selection, as_decimals, count_marks, dictionary_of, expand, gather_bits, packed_bits,
 };
 pub use self::parquet::limit_cached_footers;
+pub use self::paths::{is_same_place, without_parent_steps};
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
     BlockLists, BuildOutput, Census, DrawnRows, EXAMINED_ROWS, ListDesign, ListFile, ListWriter, Ranks, Sample,
@@ -79,5 +86,6 @@ pub use self::snapshot::Table;
 pub use self::source::{Occasion, Snapshot, SnapshotSource, SourceState, source_of};
 pub use self::statistics::ColumnStatistics;
 pub use self::superseded::Lineage;
+pub use self::text::TimeReading;
 pub(crate) use self::text::{JsonColumns, cells_of};
 pub use self::types::{TIMESTAMP, parse_nested_schema, parse_schema, sql_type_name};

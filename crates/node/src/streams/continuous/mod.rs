@@ -7,6 +7,7 @@
 //! | `window_tables` | a job's published windows as a table that queries can read |
 //! | `planning` | gives a plan its stream and its first window |
 
+mod beginning;
 mod names;
 mod planning;
 pub(crate) mod window_store;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::streams::Streams;
 
+pub(crate) use self::beginning::stream_has_begun;
 pub(crate) use self::names::{find_job, refuse_name_in_use, skip_window_numbers};
 pub(crate) use self::planning::{WindowRequest, chunk_count};
 pub(crate) use self::window_store::windows_after;
@@ -39,10 +41,12 @@ pub(crate) struct ContinuousPlanner {
     pub(crate) cluster_clock: ClusterClock,
 }
 
-/// Removes an ended job's pin on its stream, so that the history which only this job needed can be deleted.
+/// Removes an ended job's pin on its stream, so that the history which only this job needed can be deleted. A job
+/// that ended because its stream halted is to be submitted again, so its pin waits for that.
 pub(crate) async fn release(streams: &Streams, job: JobId, plan: &Plan) -> Result<(), Failure> {
     let Some(continuous) = &plan.continuous else { return Ok(()) };
     match streams.get(continuous.stream).await {
+        Ok(stream) if stream.has_halted().await? => stream.orphan_pin(job).await,
         Ok(stream) => stream.unpin(job).await,
         Err(Failure::Permanent(_dropped)) => Ok(()),
         Err(failure) => Err(failure),

@@ -61,10 +61,14 @@ pub(super) struct Session<'a> {
     reported_zone: String,
     /// The drafts that are this session's temporary views and tables.
     temporary: BTreeMap<String, SavedId>,
+    /// The names that each temporary view reads as `public.NAME`.
+    public_reads: BTreeMap<String, Vec<String>>,
     /// What the open transaction will do to the catalog.
     uncommitted: Vec<Edit>,
     /// Whether it is running a message of several statements. Even with no `BEGIN`, those are one transaction.
     is_in_script: bool,
+    /// Whether a change is under way that may take effect even if the session ends now.
+    pub(super) is_changing: bool,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
     /// The statements' and the portals' part of what all this user's sessions hold.
@@ -105,8 +109,10 @@ impl<'a> Session<'a> {
             settings,
             reported_zone,
             temporary,
+            public_reads: BTreeMap::new(),
             uncommitted,
             is_in_script: false,
+            is_changing: false,
             statements,
             portals,
             holding,
@@ -116,7 +122,7 @@ impl<'a> Session<'a> {
     }
 
     /// Serves the client until it leaves. An error ends the connection.
-    pub(super) async fn run(mut self) -> Result<()> {
+    pub(super) async fn run(&mut self) -> Result<()> {
         loop {
             self.put_ready();
             self.wire.flush().await?;
@@ -261,10 +267,16 @@ impl<'a> Session<'a> {
         self.charge_with(bytes)?;
         let mut planned = HashMap::new();
         if statement.kind != StatementKind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
-            // A planning error is ignored here. It is reported later, when the query has its values.
+            // Most planning errors are ignored here. They are reported later, when the query has its values.
             let stand_in = |index| given(index).map_or_else(|| format!("${}", index + 1), null);
             let sql = statement.bind(&Vec::from_iter((0..parameters.len()).map(stand_in)))?.sql;
-            planned = self.runner().jobs.parameter_types(&self.caller.user, sql).await.unwrap_or_default();
+            let sql = tokio::task::spawn_blocking(|| firstlight_sql::query_within(sql)).await.unwrap_or_default();
+            let inferred = self.runner().jobs.parameter_types(&self.caller.user, sql).await;
+            planned = match inferred.map_err(|failure| (failure.is_retryable(), Error::from(failure))) {
+                // The statement would work once this has passed, but with its parameters as text.
+                Err((is_retryable, error)) if is_retryable || error.code == code::UNDEFINED_TABLE => return Err(error),
+                inferred => inferred.unwrap_or_default(),
+            };
         }
         for (index, pg_type) in parameters.iter_mut().enumerate() {
             let planned = planned.get(&format!("${}", index + 1)).map(|sql_type| Type::of(sql_type));

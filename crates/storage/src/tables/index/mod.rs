@@ -34,7 +34,7 @@ pub use self::reading_rules::READING_RULES;
 use super::Format;
 use super::dialect::Dialects;
 use super::files::{FileEntry, Folder};
-use super::parquet::STATISTICS_RULES;
+use super::parquet::{MixedZones, STATISTICS_RULES};
 use super::source::Compaction;
 
 /// Everything that is known about a table without reading its files.
@@ -113,6 +113,9 @@ pub struct RefreshInfo {
     /// The [`READING_RULES`] under which the index was built.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub reading_rules: u32,
+    /// The columns of which some Parquet files have instants, and others local times.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub mixed_zones: Vec<MixedZones>,
 }
 
 impl RefreshInfo {

@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::second_log::SecondLog;
 use super::{CHEAP_FILES_MAX, Occasion, Snapshot, SnapshotSource, SourceState};
-use crate::objects::{self, Address};
+use crate::objects::{Address, WaitingPool};
 use crate::tables::files::{FileEntry, Folder};
 use crate::tables::index::READING_RULES;
 use crate::tables::indexing::indexing_threads;
@@ -96,8 +96,9 @@ pub(super) fn detect(path: &str) -> Result<Option<LogFormat>, Failure> {
 #[async_trait]
 impl SnapshotSource for LogSource {
     async fn poll(&self, known_commit: Option<String>) -> Result<SourceState, Failure> {
+        static POLLERS: WaitingPool = WaitingPool::new();
         let source = self.clone();
-        objects::blocking(move || source.state(known_commit.as_deref())).await
+        POLLERS.run(move || source.state(known_commit.as_deref())).await
     }
 
     fn snapshot(&self, previous: Option<&Table>, _: Occasion) -> Result<Snapshot, Failure> {
