@@ -24,7 +24,8 @@ An option is for the whole table. Forcing it on every column would turn a column
 `--decimal-comma`, and fail every query. Instead both conventions stay open, and only a value on which they differ is refused.
 
 A local time among instants could be read in the query's zone, as DuckDB does. But a sample stores decoded values, and serves queries in
-every zone. So it is refused, and `--schema` settles it. The check is made while decoding, so it also covers what the survey did not see.
+every zone. At first it was refused in every zone, which [broke queries in UTC](bugs/tables-mixed-times-refused-in-utc.md). Now the index records a mixture that the survey
+sees, and planning refuses it in other zones, as for Parquet. Decoding refuses any that the survey missed.
 
 ## After the upgrade
 

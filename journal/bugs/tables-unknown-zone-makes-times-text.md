@@ -1,6 +1,6 @@
 # A zone that `%Z` cannot resolve makes a column of times text, with no warning
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the fix
@@ -10,4 +10,6 @@
 
 **Cause.** Since [`%Z` is resolved](sql-pattern-drops-part-of-a-time.md), such a value does not fit the pattern, and inference counts it as a word.
 
-**Tried.** Nothing yet. `observe_by_pattern` in `text/evidence.rs` should count a value of the pattern's shape as a time, so that reading it fails.
+**Fix.** `observe_by_pattern` in `text/evidence.rs` counts a value of the pattern's shape as a time, so it is a bad record.
+
+**Cost.** Such a table needs the zone's letters in its pattern in place of `%Z`, or `--schema`.

@@ -258,7 +258,6 @@ def test_a_nested_local_time_in_csv_is_not_called_utc(ask, value):
 
 
 @pytest.mark.parametrize("zone", ["EDT", pytest.param("UTC", id="control")])
-@known_bug("tables-unknown-zone-makes-times-text", match=r"\['1'\] == \['2'\]")
 def test_a_date_format_names_a_zone_that_it_cannot_read(ask, zone):
     scans = column(f"21/06/2026 09:00 {zone}", f"03/07/2026 10:00 {zone}")
     answer = ask("SELECT arg_max(id, v) FROM t", scans, date_format="%d/%m/%Y %H:%M %Z")

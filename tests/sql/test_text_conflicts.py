@@ -44,11 +44,12 @@ def test_a_column_of_another_convention_is_read_if_no_value_is_in_doubt(tmp_path
 
 @pytest.mark.parametrize("local", ["2026-03-02 08:00:00", "2026-03-02", "2 Mar 2026 8:00 AM"])
 @pytest.mark.parametrize("form", ["csv", "jsonl"])
-def test_a_local_time_among_instants_fails_only_the_queries_that_read_it(tmp_path, local, form):
+def test_a_local_time_among_instants_is_read_only_in_utc(tmp_path, local, form):
     nested = "\n".join(json.dumps({"n": 1, "x": {"at": at}}) for at in (local, ZONED))
     table = folder_of(tmp_path, {f"a.{form}": column_of([local, ZONED]) if form == "csv" else nested})
-    assert "times with an offset and times without" in refusal(table, skip_bad_records=True)
-    assert_right(table, "SELECT count(n) FROM t", [(2,)])
+    assert "times with an offset and times without" in refusal(table, skip_bad_records=True, time_zone="Asia/Tokyo")
+    assert_right(table, "SELECT count(n) FROM t", [(2,)], time_zone="Asia/Tokyo")
+    assert_right(table, f"SELECT hour({'x' if form == 'csv' else 'x.at'}) FROM t ORDER BY 1", [(0,), (8 if "8" in local else 0,)])
 
 
 def test_a_declared_type_settles_a_mixture_of_zones(tmp_path):

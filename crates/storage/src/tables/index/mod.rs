@@ -113,7 +113,7 @@ pub struct RefreshInfo {
     /// The [`READING_RULES`] under which the index was built.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub reading_rules: u32,
-    /// The columns of which some Parquet files have instants, and others local times.
+    /// The columns that were found to have both instants and local times.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub mixed_zones: Vec<MixedZones>,
 }

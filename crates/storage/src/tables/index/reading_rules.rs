@@ -10,7 +10,7 @@ use crate::tables::Format;
 use crate::tables::logged::LogFormat;
 
 /// The edition of the rules that say which values a file has. Edition 1 finds Iceberg's partition values and columns by
-/// id, lets no value of text overrule an option, and refuses a mixture of local times and instants.
+/// id, lets no value of text overrule an option, and reads a mixture of local times and instants only in UTC.
 pub const READING_RULES: u32 = 1;
 
 impl Index {

@@ -21,13 +21,22 @@ pub(super) type FileColumns<'a> = (&'a str, &'a Fields, u32);
 #[derive(Serialize, Deserialize)]
 pub struct MixedZones {
     column: String,
-    /// Those of such files.
+    /// Those of such files. There are none for text, where any file may have both kinds.
     schema_ids: BTreeSet<u32>,
     /// Names the two types, and one such file.
     conflict: String,
 }
 
 impl MixedZones {
+    pub(crate) fn of_text(column: &str) -> MixedZones {
+        let conflict = format!("the column {column} has times with an offset and times without one");
+        MixedZones { column: column.to_owned(), schema_ids: BTreeSet::new(), conflict }
+    }
+
+    pub(crate) fn is_of(&self, column: &str) -> bool {
+        same_name(column, &self.column)
+    }
+
     pub fn warning(&self) -> String {
         format!("{}, so such files can be read only in UTC; choose its type with --schema", self.conflict)
     }
@@ -39,8 +48,9 @@ impl Table {
         let (layout, info) = (&self.index.layout, &self.index.layout.refresh_info);
         let schema_of = |block| info.schema_ids.get(layout.block(block).file as usize);
         let is_read = |mixed: &&MixedZones| {
-            columns.iter().any(|&column| same_name(self.schema().field(column).name(), &mixed.column))
-                && blocks().into_iter().filter_map(schema_of).any(|id| mixed.schema_ids.contains(id))
+            columns.iter().any(|&column| mixed.is_of(self.schema().field(column).name()))
+                && (mixed.schema_ids.is_empty()
+                    || blocks().into_iter().filter_map(schema_of).any(|id| mixed.schema_ids.contains(id)))
         };
         info.mixed_zones.iter().find(is_read).map(|mixed| &*mixed.conflict)
     }

@@ -114,7 +114,7 @@ impl ColumnBuilder {
             DataType::UInt64 => Values::Decimals { values: Vec::new(), digits: 20, scale: 0 },
             _ => Values::Integers(Vec::new()),
         };
-        let checks_zones = is_inferred && spelling.is_some_and(|spelling| spelling.is_strict && spelling.is_read);
+        let checks_zones = is_inferred && spelling.is_some_and(|it| it.is_strict && it.is_read && !it.mixes_zones);
         ColumnBuilder {
             data_type: data_type.clone(),
             is_inferred,

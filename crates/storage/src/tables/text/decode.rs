@@ -48,7 +48,9 @@ pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> 
         let (at, field) = found?;
         let notation = dialect.style.as_ref().map(|style| style.notations[position]);
         let is_read = columns.contains(&at);
-        let spelling = notation.map(|notation| Spelling { notation, options: options.clone(), is_read, is_strict });
+        let mixes_zones = index.layout.refresh_info.mixed_zones.iter().any(|it| it.is_of(field.name()));
+        let spelling =
+            notation.map(|notation| Spelling { notation, options: options.clone(), is_read, is_strict, mixes_zones });
         Some(ColumnBuilder::spelled(field.data_type(), is_inferred, spelling.as_ref()))
     });
     let widest_cells = index.schema.fields().iter().map(|field| cells_of(field.data_type())).max().unwrap_or(1);

@@ -9,7 +9,7 @@ use super::json::{JsonValue, for_each_item, for_each_member};
 use super::number_forms::{is_grouped, is_quantity, number_readings};
 use super::spelling::{date_pattern, is_given_null, is_usual_null};
 use super::sql_forms::is_code;
-use super::time_forms::{by_pattern, date_readings, time_of_day};
+use super::time_forms::{by_pattern, date_readings, time_of_day, with_any_zone};
 use crate::tables::dialect::{Conventions, Notation};
 
 /// JSON that is nested deeper than this stays text, well within what a plan and a Parquet file may hold.
@@ -123,9 +123,10 @@ impl Evidence {
     }
 
     /// Digits alone are a number, whatever the pattern, or else any id could turn out to be a date.
+    /// A time whose zone cannot be resolved counts as a time, so that it fails when it is read.
     fn observe_by_pattern(&mut self, text: &str, options: &TextOptions) -> bool {
         let pattern = date_pattern(options).filter(|_| text.parse::<i64>().is_err());
-        let time = pattern.and_then(|pattern| by_pattern(text, pattern));
+        let time = pattern.and_then(|pattern| by_pattern(text, pattern).or_else(|| with_any_zone(text, pattern)));
         time.map(|time| self.count(InferredType::of(&time), text)).is_some()
     }
 
@@ -231,6 +232,16 @@ impl Evidence {
             _ => {}
         }
         notation
+    }
+
+    /// Whether it has both local times and instants in one place, at any depth.
+    pub fn mixes_zones(&self) -> bool {
+        match &self.nested {
+            _ if self.is_text() => false,
+            Some(Nested::List(items)) => items.mixes_zones(),
+            Some(Nested::Struct(members)) => members.iter().any(|(_, it)| it.mixes_zones()),
+            _ => self.types[0].mixes_zones(),
+        }
     }
 
     /// Whether some numbers have a point, and each could as well be grouping thousands.

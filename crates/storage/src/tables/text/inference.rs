@@ -34,6 +34,8 @@ pub struct TimeUnits {
     nanos: bool,
     /// Whether any has a zone, which makes them instants rather than local times.
     is_zoned: bool,
+    /// Whether any has none.
+    has_local: bool,
 }
 
 impl TimeUnits {
@@ -42,6 +44,7 @@ impl TimeUnits {
             micros: !has_more_digits_than(&TIMESTAMP, text),
             nanos: micros.abs() < i64::MAX / 1000 && !has_more_digits_than(&TIMESTAMP_NS, text),
             is_zoned: has_zone(text),
+            has_local: !has_zone(text),
         }
     }
 
@@ -50,6 +53,7 @@ impl TimeUnits {
             micros: self.micros && other.micros,
             nanos: self.nanos && other.nanos,
             is_zoned: self.is_zoned || other.is_zoned,
+            has_local: self.has_local || other.has_local,
         }
     }
 }
@@ -84,6 +88,10 @@ impl InferredType {
 
     pub fn is_dated(self) -> bool {
         matches!(self, InferredType::Date(_) | InferredType::Timestamp(_))
+    }
+
+    pub fn mixes_zones(self) -> bool {
+        matches!(self, InferredType::Timestamp(it) if it.is_zoned && it.has_local && (it.micros || it.nanos))
     }
 
     pub fn merge(&mut self, other: InferredType) {

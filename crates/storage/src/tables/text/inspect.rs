@@ -18,6 +18,7 @@ use crate::tables::dialect::{Conventions, Dialect, Notation, Style};
 use crate::tables::files::FileEntry;
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::names::Suffix;
+use crate::tables::parquet::MixedZones;
 use crate::tables::{ColumnStatistics, Format};
 
 /// Every answer repeats a table's assumptions, so only the first few are kept.
@@ -39,9 +40,10 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
     let blocks = in_parallel(&files, |file| blocks_of(listing, file))?;
     files.iter_mut().zip(blocks).for_each(|(file, blocks)| file.blocks = blocks);
 
+    let mut mixed_zones = Vec::new();
     let (fields, notations) = match listing.declared {
         Some(declared) => (check_declared(listing, declared, &files)?, HashMap::new()),
-        None => infer_columns(listing, &mut files, given, &mut assumptions)?,
+        None => infer_columns(listing, &mut files, given, &mut assumptions, &mut mixed_zones)?,
     };
     // No value of a declared column was examined, so its `1.200` is a fraction only as long as `9,5` is an error.
     let numbers = match given.numbers {
@@ -67,7 +69,7 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
         files: inspected_files,
         dialects: dialects.into_iter().collect(),
         schema_ids: Vec::new(),
-        mixed_zones: Vec::new(),
+        mixed_zones,
     })
 }
 
@@ -77,6 +79,7 @@ fn infer_columns(
     files: &mut [TextFile],
     given: Notation,
     assumptions: &mut Vec<String>,
+    mixed_zones: &mut Vec<MixedZones>,
 ) -> Result<(Vec<Field>, HashMap<String, Notation>), Failure> {
     let inferred = infer(listing, files, assumptions)?;
     if inferred.has_variants() {
@@ -95,6 +98,7 @@ fn infer_columns(
         let field = Field::new(&name, evidence.data_type(notation, given), true);
         let is_mark_open = field.data_type().is_numeric() && usual_mark != notation.numbers;
         assumptions.extend(assumption_about(&name, &evidence, is_mark_open.then_some(notation.numbers), files));
+        mixed_zones.extend(evidence.mixes_zones().then(|| MixedZones::of_text(&name)));
         notations.insert(name, if field.data_type().is_string() { Notation::default() } else { notation });
         fields.push(field);
     }

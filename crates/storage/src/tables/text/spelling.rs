@@ -40,6 +40,8 @@ pub struct Spelling {
     pub is_read: bool,
     /// False for an index from before the first edition of the reading rules. A job that has pinned one keeps its rows.
     pub is_strict: bool,
+    /// Whether the column is known to have both local times and instants, so that only queries in UTC may read it.
+    pub mixes_zones: bool,
 }
 
 /// What a value means in its column.

@@ -22,6 +22,12 @@ pub fn by_pattern(text: &str, pattern: &str) -> Option<String> {
     }
 }
 
+/// A stand-in, for inference alone, for a time that fits the pattern but names a zone that gives it no offset.
+pub fn with_any_zone(text: &str, pattern: &str) -> Option<String> {
+    let reading = TimeReading::new(text, pattern).filter(|it| it.rest.is_empty())?;
+    Some(reading.time_in_named_zone()?.and_utc().to_rfc3339())
+}
+
 /// The date that the text starts with, in each order, and the text after it.
 fn days_of(text: &str) -> Option<([Option<NaiveDate>; 3], &str)> {
     let after_weekday = text.split_once(' ').filter(|(day, _)| day.trim_end_matches(',').parse::<Weekday>().is_ok());

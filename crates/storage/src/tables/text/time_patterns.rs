@@ -53,6 +53,11 @@ impl<'a> TimeReading<'a> {
         Some((time, offset))
     }
 
+    /// The time as it is written, if the text names a zone, whether or not that gives it an offset.
+    pub(super) fn time_in_named_zone(&self) -> Option<NaiveDateTime> {
+        self.zone.and_then(|_| self.with_whole_clock().to_naive_datetime_with_offset(0).ok())
+    }
+
     /// The time of day alone.
     pub fn clock(&self) -> Option<NaiveTime> {
         self.with_whole_clock().to_naive_time().ok().filter(|_| self.has_clock())
