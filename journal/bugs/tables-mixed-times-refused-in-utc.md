@@ -1,7 +1,7 @@
 # Text that mixes local times and instants is refused even in UTC
 
 - **Status:** fixed
-- **Class:** 4
+- **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of the fix
 - **Tests:** `tests/sql/test_text_conflicts.py::test_a_local_time_among_instants_is_read_only_in_utc`

@@ -49,7 +49,9 @@ def test_a_local_time_among_instants_is_read_only_in_utc(tmp_path, local, form):
     table = folder_of(tmp_path, {f"a.{form}": column_of([local, ZONED]) if form == "csv" else nested})
     assert "times with an offset and times without" in refusal(table, skip_bad_records=True, time_zone="Asia/Tokyo")
     assert_right(table, "SELECT count(n) FROM t", [(2,)], time_zone="Asia/Tokyo")
-    assert_right(table, f"SELECT hour({'x' if form == 'csv' else 'x.at'}) FROM t ORDER BY 1", [(0,), (8 if "8" in local else 0,)])
+    assert_right(
+        table, f"SELECT hour({'x' if form == 'csv' else 'x.at'}) FROM t ORDER BY 1", [(0,), (8 if "8" in local else 0,)]
+    )
 
 
 def test_a_declared_type_settles_a_mixture_of_zones(tmp_path):
