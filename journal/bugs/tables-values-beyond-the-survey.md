@@ -1,4 +1,4 @@
-# In a text table of over 256 MiB, numbers, dates and zones that the survey missed are misread in silence
+# In a text table of over 256 MiB, numbers and dates that the survey missed are misread in silence
 
 - **Status:** open
 - **Class:** 2
@@ -10,4 +10,4 @@
 
 **Cause.** A column with no evidence is text, or has no zone, and no later value contradicts that. (By reading.)
 
-**Tried.** Nothing yet.
+**Tried.** A zoned time among local ones [is now refused](tables-one-value-overrules-a-column.md). Numbers and dates remain.

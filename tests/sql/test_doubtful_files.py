@@ -116,16 +116,18 @@ def surveyed(request, tmp_path_factory):
     shutil.rmtree(folder)
 
 
+UNSURVEYED = known_bug("tables-values-beyond-the-survey", match=r"(9\.5|30/12/2026).*, where")
+
+
 @pytest.mark.parametrize(
     ("sql", "right"),
     [
-        ("SELECT max(fee)::DOUBLE FROM t", 1250.75),
-        ("SELECT max(due)::VARCHAR FROM t", "2027-01-13"),
+        pytest.param("SELECT max(fee)::DOUBLE FROM t", 1250.75, marks=UNSURVEYED),
+        pytest.param("SELECT max(due)::VARCHAR FROM t", "2027-01-13", marks=UNSURVEYED),
         ("SELECT (seen AT TIME ZONE 'Europe/Berlin')::VARCHAR FROM t WHERE depot = 'Hull'", "2027-01-01 00:30:00"),
     ],
     ids=["numbers", "dates", "zone"],
 )
-@known_bug("tables-values-beyond-the-survey", match=r"(9\.5|30/12/2026|22:30:00).*, where")
 def test_a_value_means_the_same_beyond_the_survey(cluster, surveyed, sql, right):
     folder, plain_rows = surveyed
     assert_right(answer_over(cluster, folder, sql), [(right,)], plain_rows > 10)
