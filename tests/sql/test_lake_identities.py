@@ -41,6 +41,12 @@ def test_a_partition_column_reads_as_it_would_from_the_files(tmp_path, values):
     assert answer(divided.root) == answer(plain.root)
 
 
+def test_two_partition_columns_may_have_one_decimal_type(tmp_path):
+    columns = {"id": [1, 2], "rate": [Decimal("1.50"), None], "tax": [Decimal("-2.25"), Decimal("7.00")]}
+    plain, divided = iceberg(tmp_path / "a", columns), iceberg(tmp_path / "b", columns, ["rate", "tax"])
+    assert answer(divided.root) == answer(plain.root)
+
+
 def test_a_manifest_that_lacks_a_partition_field_is_refused(tmp_path):
     lake = iceberg(tmp_path, {"id": [1], "depot": ["a"]}, ["depot"])
     [manifest] = lake.root.glob("metadata/*-m0.avro")

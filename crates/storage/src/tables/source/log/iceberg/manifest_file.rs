@@ -3,7 +3,7 @@
 //! Invariant: a partition's values are found by field id, and a manifest that lacks one is an error. Their names cannot be
 //! used, since writers respell those that Avro forbids.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::error::Error;
 use std::io::Read;
 
@@ -55,8 +55,10 @@ impl<'a> Manifest<'a> {
             let position = position.ok_or_else(|| format!("it lacks the partition field {}", field.name))?;
             partition_fields.push((field, position));
         }
+        let mut type_names = HashSet::new();
         for (position, stored) in tuple.iter_mut().enumerate() {
             *stored = serde_json::json!({ "name": format!("_{position}"), "type": stored["type"] });
+            rename_repeated_types(&mut stored["type"], position, &mut type_names);
         }
         drop_logical_types(&mut schema);
         header.insert(SCHEMA_KEY.to_owned(), Value::Bytes(serde_json::to_vec(&schema)?));
@@ -74,6 +76,17 @@ fn fields_of(record: &mut Json) -> Option<&mut [Json]> {
 
 fn type_of_field<'a>(record: &'a mut Json, name: &str) -> Option<&'a mut Json> {
     fields_of(record)?.iter_mut().find(|field| field["name"] == name)?.get_mut("type")
+}
+
+/// pyiceberg defines a named type, such as a decimal's, again for each field that has it. Avro forbids that.
+fn rename_repeated_types(of_field: &mut Json, position: usize, seen: &mut HashSet<String>) {
+    if let Json::Array(branches) = of_field {
+        branches.iter_mut().for_each(|branch| rename_repeated_types(branch, position, seen));
+    } else if let Some(Json::String(name)) = of_field.get_mut("name")
+        && !seen.insert(name.clone())
+    {
+        *name = format!("_{position}");
+    }
 }
 
 /// The table's schema says what a value means. The Avro library would take the 16 bytes of a UUID for a string.
