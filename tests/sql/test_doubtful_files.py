@@ -116,16 +116,18 @@ def surveyed(request, tmp_path_factory):
     shutil.rmtree(folder)
 
 
+UNSURVEYED = known_bug("tables-values-beyond-the-survey", match=r"(9\.5|30/12/2026).*, where")
+
+
 @pytest.mark.parametrize(
     ("sql", "right"),
     [
-        ("SELECT max(fee)::DOUBLE FROM t", 1250.75),
-        ("SELECT max(due)::VARCHAR FROM t", "2027-01-13"),
+        pytest.param("SELECT max(fee)::DOUBLE FROM t", 1250.75, marks=UNSURVEYED),
+        pytest.param("SELECT max(due)::VARCHAR FROM t", "2027-01-13", marks=UNSURVEYED),
         ("SELECT (seen AT TIME ZONE 'Europe/Berlin')::VARCHAR FROM t WHERE depot = 'Hull'", "2027-01-01 00:30:00"),
     ],
     ids=["numbers", "dates", "zone"],
 )
-@known_bug("tables-values-beyond-the-survey", match=r"(9\.5|30/12/2026|22:30:00).*, where")
 def test_a_value_means_the_same_beyond_the_survey(cluster, surveyed, sql, right):
     folder, plain_rows = surveyed
     assert_right(answer_over(cluster, folder, sql), [(right,)], plain_rows > 10)
@@ -155,7 +157,6 @@ def test_a_commit_that_the_catalog_lacks_is_not_read(cluster, tmp_path, triggere
 
 
 @trigger("unlistable")
-@known_bug("lakes-unlistable-log-is-absent", match=r"\[\(5,\)\], where")
 def test_data_beside_a_log_that_may_not_be_listed_is_refused(tmp_path, triggered):
     lake = Iceberg(tmp_path / "lake", pa.schema([("id", pa.int64())]))
     lake.table.append(pa.table({"id": [1, 2, 3]}))
