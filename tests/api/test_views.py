@@ -247,7 +247,7 @@ def test_running_and_continuous_jobs_keep_the_view_that_they_began_with(cluster,
         rows(ana, "CREATE OR REPLACE VIEW factor AS SELECT 5 AS times")
     assert final(list(ana.watch(job)))["rows"] == [{"n": 800000}]
     rows(ana, "DROP VIEW factor")
-    for at_s in (1_700_000_000, 1_700_000_060):
+    for at_s in (1_700_000_000, *[1_700_000_060] * 3):
         cluster.api.json("POST", "/v1/streams/live/records", streams.scan(1, at_s))
     assert int(next(it for it in ana.watch(windows) if it["type"] == "window")["rows"][0]["n"]) == 2
     cluster.run("stream", "drop", "live")
