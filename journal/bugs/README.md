@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 52 | 20 |
-| Wrong answers | 256 | 43 |
-| Crashes and hangs | 61 | 20 |
-| Security | 23 | 6 |
-| Other broken promises | 140 | 67 |
-| **All** | 532 | 156 |
+| Lost data | 53 | 21 |
+| Wrong answers | 269 | 45 |
+| Crashes and hangs | 62 | 21 |
+| Security | 24 | 6 |
+| Other broken promises | 152 | 73 |
+| **All** | 560 | 166 |
 
 [The README](../../README.md#known-issues) lists the open ones.
 
@@ -40,6 +40,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A saved table whose index is lost cannot be read, and the error's advice deletes its rows](saved-lost-index-is-fatal.md) | fixed | new, in `6bb287f8` |
 | [If etcd is lost, so are views, published windows, and the names and owners of saved tables](saved-names-are-lost-with-etcd.md) | **open** | new, in `6bb287f8` |
 | [A drop or an upload that is repeated, or delivered late, destroys a newer table of its name](saved-repeated-request-hits-a-newer-table.md) | fixed | new, in `6bb287f8` |
+| [A change that fails because its token was revoked takes effect](saved-revoked-change-takes-effect.md) | fixed | what was left of `saved-cancelled-change-takes-effect` |
 | [Beside a temporary table, `public.NAME` means the wrong table, and `DISCARD TEMP` does nothing](saved-temporary-name-means-another.md) | fixed | new, in `6bb287f8` |
 | [An upload named `*.tmp` replaces its table with an empty one](saved-upload-named-tmp-is-empty.md) | fixed | new, in `6bb287f8` |
 | [One node's wrong clock makes Kafka delete a sink's windows, or refuse them](sinks-messages-have-their-nodes-date.md) | **open** | new |
@@ -73,6 +74,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
 | [`stream recover` lets the retention delete records that an open window needs, or that are not due](streams-recovery-forgets-the-retention.md) | fixed | new, in `6bb287f8` |
 | [A rejected line that is not UTF-8 loses its bytes](streams-rejected-line-loses-bytes.md) | fixed | new, in `6bb287f8` |
+| [After `stream resume`, a lost batch that is sent again gets 200 and is not stored](streams-resend-of-a-lost-batch-is-dropped.md) | **open** | new, in `6bb287f8` |
 | [A restore of etcd loses records if no heartbeat was recorded after its backup](streams-restore-before-a-heartbeat.md) | fixed | new |
 | [A restore of both stores behind a trim is not refused for a newer stream, an existing topic, or a log that is silent for 5 s](streams-restore-is-not-always-refused.md) | **open** | new, in `6bb287f8` |
 | [An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes](streams-restore-of-both-stores.md) | fixed | new |
@@ -147,10 +149,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A pandas frame has an integer for a timestamp with nanoseconds inside a struct](clients-struct-time-is-an-integer.md) | fixed | new |
 | [On the PostgreSQL port, a parameter loses its offset if it is compared with a mix of dates and instants](clients-untyped-instant-loses-its-offset.md) | fixed | new |
 | [On the PostgreSQL port, a timestamp parameter inside `coalesce` or `CASE` is moved by its offset, if it meets a stream or a text file](clients-untyped-time-is-moved.md) | fixed | new |
+| [Without a sample, a few misdated rows double an estimate by month, and make a stop by `t > x` wrong](estimates-coarse-times-with-misdated-rows.md) | fixed | new, in `6bb287f8` |
+| [A mean, a `lag` or a sum of means over groups has a narrow, wrong interval if the sample lacks a small group](estimates-frame-lacks-a-group.md) | **open** | new, in `6bb287f8` |
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
 | [`--until-error` stops while a `HAVING` on a sum of mostly zeros hides large groups](estimates-having-on-zeros-hides-groups.md) | fixed | new, in `6bb287f8` |
+| [With no `LIMIT`, `--until-error` may stop with its rows in the wrong order, if they are sorted by an aggregate that is not selected](estimates-hidden-order-without-a-limit.md) | **open** | new, in `6bb287f8` |
 | [`--until-error` stops a top-k on the wrong rows if its ranking is not selected](estimates-hidden-ranking-stops-early.md) | fixed | new, in `6bb287f8` |
 | [Without a sample, an hour is called exact while an unread block holds some of it](estimates-hour-is-exact-too-soon.md) | fixed | new, in `6bb287f8` |
+| [An estimate by ids has no room for an id that a file not yet sampled makes up to eight times the largest](estimates-id-grown-under-eightfold.md) | **open** | new, in `6bb287f8` |
 | [With `--sample-by`, `unseen` was too small for a key that recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) | fixed | new |
 | [A large id in a file that is not yet sampled is left out of estimates by ids](estimates-large-id-in-a-new-file.md) | fixed | new, in `6bb287f8` |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
@@ -168,28 +174,31 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The remainder of a median still has an interval that means nothing](estimates-remainder-of-a-median.md) | fixed | new |
 | [From blocks, a key of time that is true of NULL or of a short span gets narrow intervals that are far off](estimates-rows-outside-their-time-stratum.md) | fixed | new |
 | [Without a sample, estimates by day ignore rows with no date, and stop without their group](estimates-strata-ignore-null-dates.md) | fixed | new, in `6bb287f8` |
+| [Without a sample, an interval by two different time columns may lack room for an unread block](estimates-two-time-columns.md) | **open** | new, in `6bb287f8` |
 | [A union's estimate counts a later branch's renamed files twice, and stops](estimates-union-counts-renamed-files.md) | fixed | new, in `6bb287f8` |
 | [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
 | [Intervals from a sample were narrow and wrong where a few rare rows or one key decide the answer](estimates-unread-rows.md) | fixed | samples 2, samples 5, samples 7 |
 | [With `--sample-by`, counts of the rows read so far were shown as estimates](estimates-unscaled-keys.md) | fixed | samples 8 |
 | [A weighted sum of groups stops at half its value, with a narrow interval](estimates-weighted-groups-omit-the-unseen.md) | fixed | new, in `6bb287f8` |
+| [A mean of weighted means, or a weight behind a threshold, has no room for a missing group](estimates-weighted-means-omit-the-unseen.md) | fixed | new, in `6bb287f8` |
 | [Outer joins count some rows twice and drop others if a node dies while the table's sample is out of reach](jobs-rerun-places-rows-by-position.md) | fixed | new, in `6bb287f8` |
 | [A job that starts again after an upgrade gets another `now()`](jobs-restart-has-another-now.md) | fixed | new, in `6bb287f8` |
 | [A job that starts again after an upgrade can read another table of the same name](jobs-restart-reads-another-table.md) | fixed | new |
 | [A program that starts again after an upgrade reads whichever table now has its table's name](jobs-restarted-program-reads-another-table.md) | fixed | new |
 | [A long `CREATE VIEW` that starts again after an upgrade saves a view without the middle of its text](jobs-restarted-view-is-abridged.md) | fixed | new |
-| [A root with both a Delta and an Iceberg log is read by Delta's, even if that was abandoned](lakes-abandoned-delta-log-wins.md) | **open** | new, in `6bb287f8` |
-| [An Iceberg column gets the values of another whose name differs only in case](lakes-column-matched-in-any-case.md) | **open** | new, in `6bb287f8` |
-| [An Iceberg partition column with a name such as `depot-id` is read as NULL, and deletes cross its partitions](lakes-partition-field-is-found-by-name.md) | **open** | new, in `6bb287f8` |
-| [In Iceberg's format 1, a file that is imported again under its old path keeps its old statistics](lakes-reimported-file-keeps-statistics.md) | **open** | new, in `6bb287f8` |
+| [A root with both a Delta and an Iceberg log is read by Delta's, even if that was abandoned](lakes-abandoned-delta-log-wins.md) | fixed | new, in `6bb287f8` |
+| [An Iceberg column gets the values of another whose name differs only in case](lakes-column-matched-in-any-case.md) | fixed | new, in `6bb287f8` |
+| [An Iceberg partition column with a name such as `depot-id` is read as NULL, and deletes cross its partitions](lakes-partition-field-is-found-by-name.md) | fixed | new, in `6bb287f8` |
+| [In Iceberg's format 1, a file that is imported again under its old path keeps its old statistics](lakes-reimported-file-keeps-statistics.md) | fixed | new, in `6bb287f8` |
 | [An Iceberg table that is added by its root may be read at a commit that its catalog never accepted](lakes-uncommitted-iceberg-version.md) | **open** | new, in `6bb287f8` |
-| [A lake's `data` folder is read as plain Parquet if nodes may not list the log beside it](lakes-unlistable-log-is-absent.md) | **open** | new, in `6bb287f8` |
+| [A lake's `data` folder is read as plain Parquet if nodes may not list the log beside it](lakes-unlistable-log-is-absent.md) | fixed | new, in `6bb287f8` |
 | [A length of time in a Parquet `--output` is an integer to other readers](output-duration-reads-as-an-integer.md) | **open** | new, in `6bb287f8` |
 | [The page's time charts bridge missing days, merge rows, or show one window if `window_start` has an alias](page-charts-mislead.md) | **open** | new, in `6bb287f8` |
 | [The page's CSV of an exact answer hides that records were skipped](page-export-hides-skipped-records.md) | **open** | new, in `6bb287f8` |
 | [The page shows a rounded value with ± 0](page-rounded-value-has-no-margin.md) | **open** | new, in `6bb287f8` |
 | [The page says that records are left out for any warning](page-warning-reads-as-omission.md) | **open** | new, in `6bb287f8` |
 | [Keys that are not UTF-8 are merged into one](programs-bytes-merged.md) | fixed | tables 21 |
+| [A program drops records if something deletes only a task's own temporary files](programs-cleaner-drops-records.md) | **open** | new, in `6bb287f8` |
 | [A Python counter is lost after a `print` with no newline](programs-counter-after-print.md) | fixed | tables 27 |
 | [A Python counter is lost if its amount is a float, or its name has a line break](programs-counter-name-or-amount.md) | fixed | new |
 | [A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`](programs-equal-keys-are-split.md) | fixed | new |
@@ -205,6 +214,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python jobs turn decimals and NumPy numbers into strings](programs-python-numbers-become-text.md) | fixed | tables 5 |
 | [A node that wakes writes `_SUCCESS` into an output in S3 that its user has taken away](programs-woken-node-marks-an-empty-output.md) | **open** | new |
 | [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
+| [A saved table's part that is damaged before its job ends is sealed as it is](saved-damage-before-the-seal.md) | **open** | what is left of `saved-tables-have-no-checksums` |
 | [A job is `finished` before its table is saved, and stays so if it never is](saved-job-finishes-before-its-change.md) | fixed | new, in `6bb287f8` |
 | [After a move, a saved table that lacks a file is answered without it](saved-moved-table-lacks-a-file.md) | fixed | new, in `6bb287f8` |
 | [A flipped bit in a saved table or an upload gives another exact answer](saved-tables-have-no-checksums.md) | fixed | new, in `6bb287f8` |
@@ -294,6 +304,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `stat` that fails in a shared folder can give a reader another version of a window, or fail a query](store-failed-stat-passes-for-a-lost-object.md) | fixed | new |
 | [Good Avro messages are rejected if an enum has more symbols than their batch has bytes](streams-avro-enum-is-too-long.md) | fixed | new, in `6bb287f8` |
 | [An Avro time that is out of range is stored as an error message](streams-avro-time-becomes-an-error-text.md) | fixed | new, in `6bb287f8` |
+| [An Avro chunk of the release before replays with other values](streams-avro-time-replays-otherwise.md) | fixed | new |
 | [A stream that is created at a node with a fast clock goes on trusting its topic's producers](streams-created-by-a-wrong-clock.md) | fixed | new |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
 | [On an existing topic, a deposed Kafka leader is believed if a follower is cut off with it](streams-deposed-leader-with-follower.md) | fixed | new |
@@ -339,6 +350,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A CSV header such as `depot,2025,2026` counts as a record, with a warning](tables-doubtful-header-counts.md) | **open** | new, in `6bb287f8` |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
 | [A glob reads an Iceberg table's files as plain Parquet, deleted rows and all](tables-glob-steps-around-a-log.md) | fixed | new |
+| [A file that grows during a compaction fails its table, and may then count twice](tables-grown-file-of-a-compaction.md) | fixed | new, and never released |
 | [An HDFS file that a writer still has open is read to its last full block, torn record and all](tables-hdfs-file-still-open.md) | fixed | new |
 | [An HDFS file that is replaced by one with the same size, time, start and end is read as it was](tables-hdfs-middle-overwritten.md) | fixed | tables 17 |
 | [An HDFS file that is replaced by one of the same size and time is read as it was, even after `table add`](tables-hdfs-overwrite-unseen.md) | fixed | tables 17 |
@@ -347,13 +359,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A link to a folder of the same table counts it twice](tables-link-counted-twice.md) | fixed | tables 18 |
 | [A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's](tables-log-kept-elsewhere.md) | no bug | new |
 | [A compaction counts twice if its writer shortens the bounds of text otherwise](tables-loose-bounds-hide-a-compaction.md) | fixed | new, in `6bb287f8` |
+| [A compaction counts twice once its table is added again without its index](tables-lost-index-forgets-compactions.md) | **open** | new, in `6bb287f8` |
 | [A new file that is moved inside its table during a listing is missed](tables-moved-new-file-is-missed.md) | fixed | new, in `6bb287f8` |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
 | [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
 | [A UUID inside a struct or a list, an `ENUM`, and a categorical duration are read from Parquet as bytes or integers](tables-nested-uuid-and-enum.md) | fixed | new |
 | [An exact answer leaves out files that arrived after `table add`, and does not say so](tables-new-files-unmentioned.md) | fixed | tables 19 |
 | [A file with new rows can be left out as a compaction](tables-new-rows-pass-for-a-compaction.md) | fixed | new, in `6bb287f8` |
-| [One value overrules `--date-format`, or moves a column's other times](tables-one-value-overrules-a-column.md) | **open** | new, in `6bb287f8` |
+| [One value overrules `--date-format`, or moves a column's other times](tables-one-value-overrules-a-column.md) | fixed | new, in `6bb287f8` |
 | [Partition values that are not UTF-8 are merged into one](tables-partition-bytes-merged.md) | fixed | new |
 | [A pipe is read as an empty file](tables-pipe-read-as-empty.md) | fixed | tables 13 |
 | [A JSONL file that is written again in place can be left out with no warning](tables-rewritten-jsonl-is-dropped.md) | fixed | new, in `6bb287f8` |
@@ -362,17 +375,19 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [With a clock that is two seconds out, an exact answer holds part of a file that is still growing](tables-skewed-clock-takes-a-growing-file.md) | **open** | new |
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
 | [A space after each comma of a CSV file stays in the text, and so do the quotes after it](tables-space-after-commas-stays.md) | **open** | new, in `6bb287f8` |
+| [A new file that is moved between the requests of a store's listing is missed](tables-store-listing-misses-a-moved-file.md) | **open** | new, in `6bb287f8` |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
 | [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
 | [Dates such as `30/12/2026`, numbers beside an `NA` or with a decimal comma, and nested JSON are silently text](tables-text-values-compared-as-text.md) | fixed | new |
 | [A CSV file's `Total` line doubles a sum, with a warning](tables-total-line-counts.md) | **open** | new, in `6bb287f8` |
 | [Wrong Parquet bounds from a writer that is not known to be bad give a wrong exact answer](tables-unknown-writers-bounds-are-believed.md) | **open** | new, in `6bb287f8` |
-| [A zone that `%Z` cannot resolve makes a column of times text, with no warning](tables-unknown-zone-makes-times-text.md) | **open** | new |
+| [A zone that `%Z` cannot resolve makes a column of times text, with no warning](tables-unknown-zone-makes-times-text.md) | fixed | new |
 | [Adding a table again while the store refuses its index forgets a compaction](tables-unreachable-index-forgets-compactions.md) | fixed | new, in `6bb287f8` |
 | [Rows count twice during a folder's compaction that changes a value, copies one file, is under way at `table add`, or is in a large partition](tables-unrecognised-compactions.md) | **open** | new, in `6bb287f8` |
+| [A compaction that takes two steps between checks is refused, or counts twice](tables-unseen-steps-of-a-compaction.md) | fixed | new, and never released |
 | [`--until-error` ends with an estimate of files that were replaced](tables-until-error-replaced-files.md) | fixed | tables 10 |
 | [Values and JSON keys that inference did not see are altered or dropped](tables-values-beyond-inference.md) | fixed | tables 7 |
-| [In a text table of over 256 MiB, numbers, dates and zones that the survey missed are misread in silence](tables-values-beyond-the-survey.md) | **open** | new, in `6bb287f8` |
+| [In a text table of over 256 MiB, numbers and dates that the survey missed are misread in silence](tables-values-beyond-the-survey.md) | **open** | new, in `6bb287f8` |
 | [Wrong statistics in a Parquet footer give a wrong exact answer](tables-wrong-parquet-bounds.md) | fixed | new |
 | [A query's zone moves the times of Parquet files that are not of their column's kind](tables-zone-moves-the-other-kind-of-file.md) | fixed | new |
 | [One Parquet file with zoned times moves the hours and days of a table's other files](tables-zoned-file-moves-the-others.md) | fixed | new, in `6bb287f8` |
@@ -381,9 +396,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A continuous query starts on a joined table that lacks a file, and shows none of its warnings](windows-drop-their-tables-warnings.md) | fixed | new, in `6bb287f8` |
 | [A window that fits a node alone is published as an error because of another job's memory](windows-fail-for-anothers-memory.md) | fixed | new, in `6bb287f8` |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
-| [After `stream resume`, windows can lack a record that the stream's table has as on time](windows-lack-a-salvaged-record.md) | **open** | new, in `6bb287f8` |
+| [After `stream resume`, windows can lack a record that the stream's table has as on time](windows-lack-a-salvaged-record.md) | fixed | new, in `6bb287f8` |
 | [`lag` or a running sum over `window_start` is accepted in a continuous query, and gives nonsense](windows-lag-sees-one-window.md) | fixed | new |
 | [A backfill is late if its very first batch is mostly dated now, and a pause follows it](windows-lone-misdated-first-batch.md) | fixed | new |
+| [An outage of over 30 s of a service that a program calls for only some records gives a window a final error](windows-long-partial-outage-is-final.md) | **open** | new, in `6bb287f8` |
 | [In a stream of one partition, a misdated first batch makes the rest of a backfill late](windows-misdated-first-batch-of-one-partition.md) | fixed | new |
 | [A misdated record among a stream's first batches makes the rest of a backfill late](windows-misdated-first-record.md) | fixed | new |
 | [One misdated record makes the rest of a backfill late](windows-misdated-record-moves-watermark.md) | fixed | windows 3 |
@@ -397,6 +413,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`--since 1h` skips windows if the node that takes the submit has a fast clock](windows-since-by-a-wrong-clock.md) | fixed | new |
 | [An alert with `--since` leaves out the empty windows at its start](windows-since-skips-first-empty-windows.md) | fixed | new, in `6bb287f8` |
 | [A running continuous query keeps an earlier release's wrong meaning, and its status does not say so](windows-stored-query-keeps-a-wrong-meaning.md) | **open** | new, in `6bb287f8` |
+| [A running total that is ordered by the event time can silently see only its own window](windows-total-by-event-time-sees-one-window.md) | **open** | new, in `6bb287f8` |
 | [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
 | [A `TUMBLE` or `HOP` in a `WITH` query that nothing reads gives a continuous query the wrong windows, or the wrong stream](windows-unused-call-sets-the-windows.md) | fixed | new |
 
@@ -484,7 +501,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One far too early timestamp late in a topic's history holds every earlier window open](windows-early-timestamp-holds-a-history.md) | **open** | new, in `6bb287f8` |
 | [A continuous query that aggregates a large joined table's text falls ever further behind](windows-joined-text-falls-behind.md) | fixed | security 7, when its case was run again |
 | [One node that is started without `--kafka` ends the cluster's continuous queries](windows-node-without-kafka-ends-queries.md) | **open** | new |
+| [An alert that is working off a long silence outlives the drop of its stream](windows-silence-outlives-its-stream.md) | fixed | new |
 | [A continuous query that cannot read its running totals, or a stream's file, is `running` and silent for ever](windows-silent-on-lasting-damage.md) | **open** | new, in `6bb287f8` |
+| [A large window holds up its query for ever beside other continuous queries' joined tables](windows-too-large-waits-for-ever.md) | **open** | new |
 
 ### Security
 
@@ -493,6 +512,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page's CSV file hands formulas to a spreadsheet, and does not say that it lacks rows](clients-page-csv-misleads.md) | fixed | new |
 | [Signing out of the page leaves other tabs signed in](clients-sign-out-leaves-tabs.md) | fixed | new |
 | [An analyst can make a node restart by cancelling one `regexp_replace` of a long value](security-cancelled-regex-restarts-a-node.md) | **open** | new, in `6bb287f8` |
+| [On the PostgreSQL port, a revoked token starts jobs, and a change after a no-break space passes for a query](security-change-passes-for-a-query.md) | fixed | new, in `6bb287f8` |
 | [A job's command can change a table's files or the shared store](security-commands-write-tables.md) | fixed | new |
 | [One analyst's many small jobs fill etcd](security-ended-jobs-fill-etcd.md) | fixed | security 13, by reading |
 | [`explain` passes the escape sequences in a column's name on to the terminal](security-explain-passes-escapes.md) | fixed | new |
@@ -610,11 +630,16 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The first query of a table fails if its sample's index is lost](jobs-unpinned-sample-index-is-lost.md) | **open** | new, in `6bb287f8` |
 | [A Delta table below a folder with `%` in its name, or an Iceberg table with distant metadata, has its files called gone](lakes-files-sought-in-the-wrong-folder.md) | **open** | new, in `6bb287f8` |
 | [A small Iceberg table gives old answers for a minute once it has had 1,000 commits](lakes-many-commits-make-it-stale.md) | **open** | new, in `6bb287f8` |
-| [Some sound Iceberg tables are refused as malformed](lakes-sound-iceberg-is-refused.md) | **open** | new, in `6bb287f8` |
+| [An Iceberg table with two partition columns of one decimal type is called malformed](lakes-repeated-avro-type-is-refused.md) | fixed | new |
+| [Some sound Iceberg tables are refused as malformed](lakes-sound-iceberg-is-refused.md) | fixed | new, in `6bb287f8` |
 | [An early answer runs a query out of memory on a larger cluster, though its exact answer fits](memory-early-answer-fails-its-job.md) | fixed | new, in `6bb287f8` |
+| [Large exact answers that cannot spill, and each fit alone, run out of memory beside each other](memory-exact-answers-fail-each-other.md) | **open** | new, in `6bb287f8` |
 | [Many ordinary queries at once take a node to 1.4 times its `--memory`](memory-many-queries-pass-the-limit.md) | **open** | new, in `6bb287f8` |
 | [A query that fits a node alone runs out of memory because of a younger one](memory-older-query-fails-for-a-younger.md) | fixed | new, in `6bb287f8` |
-| [Queries that each fit alone run out of memory beside each other's partial results](memory-partial-results-are-no-rivals.md) | fixed | new, in `6bb287f8` |
+| [Queries that each fit alone run out of memory beside each other's estimates](memory-partial-results-are-no-rivals.md) | fixed | new, in `6bb287f8` |
+| [A small node fails an answer that a larger coordinator has room to gather](memory-small-node-withholds-its-part.md) | fixed | new |
+| [A query that fits a node alone runs out of memory beside several small joins, or a continuous one](memory-small-or-continuous-joins-fail-a-query.md) | **open** | new, in `6bb287f8` |
+| [A job that gives up its joined table for an older query must be run again if that table has been replaced](memory-unloaded-job-loses-its-replaced-table.md) | **open** | new |
 | [A median beside a distinct count, a large `OFFSET`, and steps that cannot spill can run out of memory at some sizes](memory-valid-queries-fail-erratically.md) | **open** | new, in `6bb287f8` |
 | [An output onto an empty folder of HDFS is accepted, and fails once all its work is done](output-hdfs-empty-folder-fails-late.md) | **open** | new |
 | [The page reports a cancelled `CREATE TABLE` as a query that matched nothing](page-cancelled-create-reads-as-no-match.md) | **open** | new, in `6bb287f8` |
@@ -634,6 +659,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [On Ray, another token in `cluster.json` cuts the commands off from their nodes](ray-new-token-strands-the-nodes.md) | **open** | new |
 | [The guide's steps after the loss of the monitor's machine fail, and overwrite the restored token](ray-restored-secrets-make-a-new-cluster.md) | **open** | new |
 | [A running query of a sampled stream fails once its stopped cluster is moved](sample-of-moved-stream-fails-running-query.md) | fixed | new |
+| [A saved table in an object store still fails after its damaged file is restored](saved-cache-keeps-a-damaged-object.md) | fixed | new, from the fix of `saved-tables-have-no-checksums` |
 | [A drained node's temporary tables hold their user's quota for a day](saved-drained-drafts-hold-the-quota.md) | **open** | new, in `6bb287f8` |
 | [Jobs that make or read a saved table fail when the store is moved, copied, restored or briefly unmounted](saved-path-is-absolute.md) | fixed | new, in `6bb287f8` |
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
@@ -682,6 +708,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |
 | [An accepted copy's unlisted file is taken back though its rows are damaged, and the table's queries fail](store-accepted-copy-takes-damaged-file.md) | fixed | new |
 | [A topic whose Avro schema is a union of records has all its messages rejected](streams-avro-union-is-rejected.md) | **open** | new, in `6bb287f8` |
+| [A healthy stream on a compacted Avro topic stops after the upgrade](streams-compacted-avro-stops-after-an-upgrade.md) | fixed | new |
 | [A stream on a compacted topic reads nothing while a file of its table is missing](streams-compacted-topic-waits-for-table.md) | fixed | new |
 | [A damaged `empty.parquet`, or file of a table of windows, makes its table unreadable](streams-derived-file-is-not-remade.md) | **open** | new, in `6bb287f8` |
 | [In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches](streams-fast-clock-stalls-kafka-watermark.md) | fixed | new |
@@ -694,26 +721,35 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A stream's retention deletes nothing while a continuous query's coordinators keep changing](streams-retention-waits-for-a-lasting-coordinator.md) | fixed | new |
 | [A batch that takes over 5 s to reach its Kafka broker gets 503 at every try](streams-slow-kafka-append.md) | **open** | new |
 | [`stream send` can never store long lists of sparse structs](streams-sparse-structs-cannot-be-sent.md) | fixed | new, in `6bb287f8` |
+| [While etcd is unreachable, the sender of a large batch gets a broken pipe in place of 503](streams-unconfirmed-batch-breaks-the-pipe.md) | fixed | new |
 | [A healthy stream stops if compaction left no record of its last chunk, and was then turned off](streams-wholly-compacted-chunk-stops.md) | **open** | new |
 | [`as_of` names a time by one node's clock, so an answer can lack files of that time](tables-as-of-by-a-wrong-clock.md) | **open** | new |
 | [Checksum files beside a small table's data make it up to a minute stale](tables-checksum-files-make-it-stale.md) | **open** | new, in `6bb287f8` |
 | [A table's damaged index is not made again](tables-damaged-index-is-not-remade.md) | **open** | new, in `6bb287f8` |
 | [One damaged reply from S3 is cached, and fails that node's queries for good](tables-damaged-reply-is-cached.md) | **open** | new, in `6bb287f8` |
+| [A folder is refused for an overlap, though leaving out one file would give each row once](tables-divisible-overlap-is-refused.md) | **open** | new, and never released |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |
 | [On HDFS, a closed folder that is no part of a table fails all its queries](tables-hdfs-private-folder-fails-a-table.md) | **open** | new |
 | [A query that returns DuckDB's infinite date fails](tables-infinite-date.md) | fixed | tables 30 |
 | [A large row group with no counts of its pages is one block, and plain queries run out of memory](tables-large-row-group-is-one-block.md) | **open** | new, in `6bb287f8` |
+| [Text that mixes local times and instants is refused even in UTC](tables-mixed-times-refused-in-utc.md) | fixed | new |
+| [`table add` no longer frees a table from a file that stays open](tables-open-file-cannot-be-added-again.md) | fixed | new, and never released |
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
 | [Python cannot print a large answer that has a date after the year 9999](tables-python-distant-dates-printed.md) | fixed | new |
 | [Python raises `ArrowInvalid` for a date after the year 9999](tables-python-distant-dates.md) | fixed | tables (seen once) |
+| [A table stays refused after its compactions have ended](tables-refusal-outlives-a-compaction.md) | fixed | new, and never released |
+| [A moved cluster looks for its samples at their old path, and builds them again](tables-sample-is-lost-in-a-move.md) | fixed | new, in `6bb287f8` |
+| [A folder whose files are deleted or renamed many times a second fails its queries](tables-steady-expiry-fails-queries.md) | **open** | new, in `6bb287f8` |
 | [The refusal of a column's third spelling advises the name of the second](tables-third-spelling-is-misnamed.md) | fixed | new |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A stream's `--idle 5s`, a CSV column like `01/02/2024`, and the old `stream list` stop working after an upgrade from format 4](upgrade-format-4-stops-working.md) | **open** | new, in `6bb287f8` |
+| [An alert for silence that holds only at some minutes of the hour is accepted, and never fires](windows-alert-between-the-probes.md) | **open** | new, in `6bb287f8` |
 | [Some alerts that could never fire are accepted](windows-alert-that-cannot-fire.md) | fixed | new, in `6bb287f8` |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |
 | [A continuous program with one-second windows falls ever further behind on a node that new queries keep busy](windows-costly-program-falls-behind.md) | fixed | new |
 | [A node that cannot reach the shared store takes readers of windows, and sends them none](windows-cut-off-node-keeps-readers.md) | fixed | new |
 | [A continuous query with a HAVING that is never true is refused, with a message about unions](windows-false-condition-is-refused.md) | fixed | new |
+| [An alert on a stream that has stopped ends before it has published a long silence](windows-halt-cuts-a-silence-short.md) | fixed | new, in `6bb287f8` |
 | [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
 | [One group that outgrows a merge ends a continuous job](windows-large-group-ends-a-query.md) | **open** | new |
 | [Windows and acknowledgements can be 6 to 28 s late after a sequencer's stall or a broker's loss](windows-late-after-a-stall.md) | **open** | new, in `6bb287f8` |
@@ -726,8 +762,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query's name can give no table, or another one](windows-name-gives-another-table.md) | fixed | new |
 | [A named query that is submitted again on a stream that was made again is given the old stream's job](windows-name-gives-dropped-streams-job.md) | fixed | new |
 | [A query's name gives 404 while it is being used again](windows-name-unknown-while-reused.md) | fixed | windows 7 |
+| [Plain continuous queries are refused by the checks of orders and of alerts](windows-plain-reports-are-refused.md) | fixed | new |
 | [A program's windows are not the table `windows_JOB`](windows-program-has-no-table.md) | fixed | windows 8 |
 | [A continuous program's windows get errors if what it calls is down for over 10 s before it has ever succeeded](windows-program-outage-before-first-success.md) | **open** | new |
 | [A continuous program's windows get errors if what it calls is down for over 10 s on a node where it has yet to succeed](windows-program-outage-on-new-node.md) | fixed | new |
 | [A hopping query on small nodes can fall behind for ever](windows-small-cuts-never-catch-up.md) | fixed | new |
+| [The table of a query's windows lacks the warnings of the tables that the query joins](windows-table-lacks-joined-warnings.md) | **open** | new, in `6bb287f8` |
 | [An upgrade fails every continuous query, and submitting it again leaves windows out](windows-upgrade-skips-windows.md) | fixed | streams 10 |

@@ -1,6 +1,7 @@
 """A saved table is its sealed list of files, whatever else happens to the store, and whichever release saved it."""
 
 import shutil
+import time
 from pathlib import Path
 
 import duckdb
@@ -109,9 +110,12 @@ def test_the_migration_keeps_every_row_and_sample(old, is_killed):
     if is_killed:
         kill_once_it_has_raised_the_format(old)
     api = old.start("a")
-    for table in [*TABLES, "viewed"]:
-        assert totals(api, table) == WHOLE
-        wait_for_sample(api, table)
+    # A sample that a query has missed is built again only a moment later.
+    for pause_s in (0, 3):
+        time.sleep(pause_s)
+        for table in [*TABLES, "viewed"]:
+            assert totals(api, table) == WHOLE
+            wait_for_sample(api, table)
     assert set((store_of(old) / "samples").iterdir()) == samples
 
 

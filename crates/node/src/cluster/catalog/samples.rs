@@ -346,7 +346,8 @@ impl Catalog {
                 bytes = read(pinned_index_name(id.index)).await?;
             }
             let bytes = bytes.ok_or_else(lost)?;
-            run_blocking(move || Segment::from_bytes(id, &bytes).map(Arc::new)).await
+            let segment = run_blocking(move || Segment::from_bytes(id, &bytes)).await?;
+            Ok(Arc::new(self.store.folder().into_iter().fold(segment, Segment::following_move_to)))
         };
         let outcome = self.segments.get_or_insert_async(&id, load).await;
         if let Err(Failure::Permanent(_)) = outcome {

@@ -6,6 +6,7 @@
 //! Invariant: a segment is immutable, and holds every sampled row of each of its source blocks.
 
 use std::mem::take;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -154,6 +155,13 @@ impl Segment {
             is_damaged: AtomicBool::new(false),
             memory_bytes,
         })
+    }
+
+    /// For a segment that was just decoded: see [`Table::following_move_to`].
+    pub fn following_move_to(mut self, cluster_folder: &Path) -> Segment {
+        let moved = |files| Arc::new(Table::following_move_to(Arc::unwrap_or_clone(files), cluster_folder));
+        self.files = self.files.into_iter().map(moved).collect();
+        self
     }
 
     /// What a job pins it by.
