@@ -6,8 +6,8 @@
 | Wrong answers | 269 | 45 |
 | Crashes and hangs | 62 | 21 |
 | Security | 24 | 6 |
-| Other broken promises | 152 | 73 |
-| **All** | 560 | 166 |
+| Other broken promises | 152 | 74 |
+| **All** | 560 | 167 |
 
 [The README](../../README.md#known-issues) lists the open ones.
 
@@ -634,6 +634,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Some sound Iceberg tables are refused as malformed](lakes-sound-iceberg-is-refused.md) | fixed | new, in `6bb287f8` |
 | [An early answer runs a query out of memory on a larger cluster, though its exact answer fits](memory-early-answer-fails-its-job.md) | fixed | new, in `6bb287f8` |
 | [Large exact answers that cannot spill, and each fit alone, run out of memory beside each other](memory-exact-answers-fail-each-other.md) | **open** | new, in `6bb287f8` |
+| [A window that needs nearly all of a node's `--memory` can briefly take its heap to 1.5 times that](memory-large-window-passes-the-budget.md) | **open** | new |
 | [Many ordinary queries at once take a node to 1.4 times its `--memory`](memory-many-queries-pass-the-limit.md) | **open** | new, in `6bb287f8` |
 | [A query that fits a node alone runs out of memory because of a younger one](memory-older-query-fails-for-a-younger.md) | fixed | new, in `6bb287f8` |
 | [Queries that each fit alone run out of memory beside each other's estimates](memory-partial-results-are-no-rivals.md) | fixed | new, in `6bb287f8` |
