@@ -316,3 +316,5 @@ files that have since moved, and targets such as `make bench-faults`, which is n
 | veil | masking secrets |
 | lineage (of the stores) | rollback detection |
 | collection, sweep; remains, leftovers | garbage collection; garbage |
+
+[What the first fixes of `6bb287f8` cost](670-what-the-first-fixes-cost.md) compares the two builds.

@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 53 | 21 |
+| Lost data | 53 | 22 |
 | Wrong answers | 269 | 45 |
 | Crashes and hangs | 62 | 21 |
 | Security | 24 | 6 |
-| Other broken promises | 152 | 74 |
-| **All** | 560 | 167 |
+| Other broken promises | 152 | 75 |
+| **All** | 560 | 169 |
 
 [The README](../../README.md#known-issues) lists the open ones.
 
@@ -72,6 +72,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
 | [One machine's wrong clock outvotes the right ones, if three nodes run on it](streams-one-clock-votes-for-each-node.md) | **open** | new |
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
+| [A load's last record before a pause, if it is up to 5 s and the lateness too far ahead, makes up to 5 s of the load late](streams-record-a-few-seconds-ahead.md) | **open** | new, in `6bb287f8` |
 | [`stream recover` lets the retention delete records that an open window needs, or that are not due](streams-recovery-forgets-the-retention.md) | fixed | new, in `6bb287f8` |
 | [A rejected line that is not UTF-8 loses its bytes](streams-rejected-line-loses-bytes.md) | fixed | new, in `6bb287f8` |
 | [After `stream resume`, a lost batch that is sent again gets 200 and is not stored](streams-resend-of-a-lost-batch-is-dropped.md) | **open** | new, in `6bb287f8` |
@@ -725,6 +726,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [While etcd is unreachable, the sender of a large batch gets a broken pipe in place of 503](streams-unconfirmed-batch-breaks-the-pipe.md) | fixed | new |
 | [A healthy stream stops if compaction left no record of its last chunk, and was then turned off](streams-wholly-compacted-chunk-stops.md) | **open** | new |
 | [`as_of` names a time by one node's clock, so an answer can lack files of that time](tables-as-of-by-a-wrong-clock.md) | **open** | new |
+| [After a cluster is moved, a lookup by id skips no blocks, and has its table's sample built again](tables-block-lists-are-lost-in-a-move.md) | **open** | new, in `6bb287f8` |
 | [Checksum files beside a small table's data make it up to a minute stale](tables-checksum-files-make-it-stale.md) | **open** | new, in `6bb287f8` |
 | [A table's damaged index is not made again](tables-damaged-index-is-not-remade.md) | **open** | new, in `6bb287f8` |
 | [One damaged reply from S3 is cached, and fails that node's queries for good](tables-damaged-reply-is-cached.md) | **open** | new, in `6bb287f8` |

@@ -226,4 +226,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/audit` had come to accept more in five places. Each resubmit after `build_changed` is now noted, and needs an upgrade at that time and a documented cause, in both recorders. P43 is judged by the lateness in force, and by the shorter only around a change. A stop may have values so far only in the columns that its query lists. The stream's table is read with `*`, and must have just its columns. Second reader, by reading: stricter in all five. Two allowances remain. The batch recorder excuses any resubmit during a roll to the other build, without asking its cause. A percentile may be a value so far at a stop even on a sampled table.
 - `tests/faults/test_handover.py` and `tests/audit/migration.py` wait for the upgrade to format 6, not 5. Second reader, by reading: as strict.
 - `tests/sql/test_mixed_zones.py::test_the_older_files_decide_whatever_their_names` demanded UTC's hour of an instant in New York, which is wrong. It demands those rows in UTC, and in New York the older file's row and a refusal of both. Second reader, by reading: agreed. 11:00 UTC is not hour 11 in New York, and the old rows and warnings are still demanded in UTC.
-- `tests/streams/test_failed_windows.py::send_seconds` and `tests/api/test_views.py::test_running_and_continuous_jobs_keep_the_view_that_they_began_with` closed their windows with one record 60 or 100 s ahead, which is [the misdated record](streams-misdated-last-record-moves-the-front.md) that must not move a watermark. They now send three, with the same demands. Awaiting a second reader.
+- `tests/streams/test_failed_windows.py::send_seconds` and `tests/api/test_views.py::test_running_and_continuous_jobs_keep_the_view_that_they_began_with` closed their windows with one record 60 or 100 s ahead, which is [the misdated record](streams-misdated-last-record-moves-the-front.md) that must not move a watermark. They now send three, with the same demands. Second reader, by reading: as strict. The old ones followed the old manual, which let one distant record move a watermark.
+- `tests/faults/test_store_copies.py`: the pattern of a saved table's expected failure follows that bug's new message. Second reader, by reading: as strict.
+- `tests/faults/test_sealed_tables.py::test_the_migration_keeps_every_row_and_sample` asks again after 3 s. Second reader, by reading: stricter, though that may miss a slow rebuild.

@@ -10,4 +10,4 @@
 
 **Cause.** A segment's index holds the absolute path of its files, and only tables' indexes followed a move.
 
-**Fix.** Segments follow a move by the same rule. The test now asks again after 3 s. By reading, the lists of blocks by id still keep their old path.
+**Fix.** Segments follow a move by the same rule. The test now asks again after 3 s. [The lists of blocks by id](tables-block-lists-are-lost-in-a-move.md) still keep their old path.

@@ -84,6 +84,6 @@ With three of the nodes on one crowded core, four runs of the same steps each ra
 A race discarded all that the straggler had mapped and not committed. The straggler is now asked for that first, and is waited for as long as mapping it again would take, up to 3 s.
 Both cases have passed once since. A node that sends nothing in that time still loses its chunks.
 
-`test_a_large_distinct_count_gives_up_its_thread` failed in one of seven runs on crowded cores, beside tests that spill: a wait took 1.03 s of the node's processor time, where 1 is allowed.
+`test_a_large_distinct_count_gives_up_its_thread` failed in one of seven runs on crowded cores, beside tests that spill: a wait took 1.03 s of the node's processor time, where 1 is allowed. It failed once more, at 1.14 s, while a compiler shared its cores.
 Of 2,142 other waits the longest took 0.51. The node computes on two threads while a query waits for its commits, so half a second's stall of the disk would fail the test.
 Beside a large synced write, two runs' three longest waits took 0.29 to 0.53, and five of those six were mostly in writes of the job's state. None reached the limit, so the failure's cause is not shown, and the test is unchanged.

@@ -109,3 +109,18 @@ def test_different_rejected_lines_can_be_told_apart(tmp_path, encoding):
         cluster.api.json("POST", "/v1/streams/s/records", lines.encode(encoding))
         streams.wait_for_records(cluster, "s", 2)
         assert len({it["record"] for it in streams.rows(cluster, "SELECT record FROM s_rejected")}) == 2
+
+
+@pytest.mark.parametrize("ahead_s", [6, 0], ids=["six_seconds", "control"])
+@known_bug("streams-record-a-few-seconds-ahead", match=r"assert (49|50)\d == 0")
+def test_a_record_a_few_seconds_ahead_makes_none_of_a_load_late(tmp_path, ahead_s):
+    began = int(time.time()) - 86400
+    load = [record(began + id / 100, id) for id in range(2000)]
+    with stream(tmp_path, "1s", partitions=1) as cluster:
+        for first in range(0, 900, 100):
+            send(cluster, *load[first : first + 100])
+        send(cluster, *load[900:1000], record(began + 9.98 + ahead_s, -1))
+        streams.wait_for_records(cluster, "s", 1001)
+        eventually(lambda: streams.watermark_s(cluster.api, "s") > began + 14, 20)
+        send(cluster, *load[1000:])
+        assert streams.wait_for_records(cluster, "s", 2001)["late"] == 0
