@@ -1,6 +1,6 @@
 # The page reports a cancelled `CREATE TABLE` as a query that matched nothing
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
@@ -8,6 +8,6 @@
 
 **How it showed.** It did not say that no table was made.
 
-**Cause.** Not traced.
+**Cause.** The page showed every stopped job as an estimate.
 
-**Tried.** Nothing yet.
+**Fix.** A stopped change is headed Cancelled, and says that nothing was changed. No cost.

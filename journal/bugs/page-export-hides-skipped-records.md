@@ -1,6 +1,6 @@
 # The page's CSV of an exact answer hides that records were skipped
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
@@ -8,6 +8,6 @@
 
 **How it showed.** The card said so, but the file was a plain `JOB-exact.csv`.
 
-**Cause.** The download's name ignores skipped records. (By reading.)
+**Cause.** The download knew only of coverage and omitted rows.
 
-**Tried.** Nothing yet.
+**Fix.** The file has a column `skipped_records`, for answers and for windows, and an answer with warnings says so in its file's name. No cost.

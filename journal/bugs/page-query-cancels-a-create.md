@@ -1,6 +1,6 @@
 # Running a query on the page silently cancels a `CREATE TABLE` that is under way
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
@@ -8,6 +8,6 @@
 
 **How it showed.** The table was never made.
 
-**Cause.** A new run cancels the former job, whatever that is. (By reading.)
+**Cause.** A new run cancelled the former job, whatever that was.
 
-**Tried.** Nothing yet.
+**Fix.** A statement that changes the catalog is left to finish, with a link to it and a button to stop it. No cost.

@@ -10,4 +10,5 @@
 
 **Cause.** The browser keeps them by origin. (By reading.)
 
-**Tried.** Nothing yet.
+**Tried.** The list now names the address that it belongs to. A browser shares no storage between origins, so the rest needs queries to be
+stored in the cluster.

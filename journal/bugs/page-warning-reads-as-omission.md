@@ -1,6 +1,6 @@
 # The page says that records are left out for any warning
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the web page
@@ -8,6 +8,6 @@
 
 **How it showed.** A warning about a header gave "but some records are left out".
 
-**Cause.** `Job.tsx` and `Result.tsx` take any warning for an omission. (By reading.)
+**Cause.** `Job.tsx` took any warning for an omission.
 
-**Tried.** Nothing yet.
+**Fix.** Only skipped records are called left out. The headline counts the warnings instead. No cost.

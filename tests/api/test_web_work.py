@@ -44,7 +44,6 @@ def start_saving(tab: Tab, cluster, tmp_path, pause: str) -> str:
 
 
 @trigger("another-query")
-@known_bug("page-query-cancels-a-create", match="the statement was cancelled")
 def test_a_query_cancels_no_create_table(tab, cluster, tmp_path, triggered):
     with held_in_scan(50) as pause:
         job = start_saving(tab, cluster, tmp_path, pause)
@@ -57,7 +56,6 @@ def test_a_query_cancels_no_create_table(tab, cluster, tmp_path, triggered):
 
 
 @trigger("cancelled")
-@known_bug("page-cancelled-create-reads-as-no-match", match="that was read has matched")
 def test_a_cancelled_create_table_does_not_read_as_a_query_with_no_match(tab, cluster, tmp_path, triggered):
     with held_in_scan(50) as pause:
         job = start_saving(tab, cluster, tmp_path, pause)
@@ -72,7 +70,6 @@ def test_a_cancelled_create_table_does_not_read_as_a_query_with_no_match(tab, cl
 
 
 @trigger("made-after-the-listing")
-@known_bug("page-upload-replaces-unasked", match="the table was replaced")
 def test_an_upload_replaces_no_table_unasked(tab, cluster, triggered):
     if not triggered:
         upload(cluster.api, "goals", b"n\n1\n")
@@ -92,7 +89,6 @@ def test_an_upload_replaces_no_table_unasked(tab, cluster, triggered):
 
 
 @pytest.mark.parametrize("names", [control(("goals", "aims")), pytest.param(("目标", "цели"), id="other-scripts")])
-@known_bug("page-upload-replaces-unasked", match="both became _")
 def test_files_of_different_names_become_different_tables(tab, cluster, names):
     tab.sign_in(cluster.api)
     made = []
@@ -108,7 +104,6 @@ def test_files_of_different_names_become_different_tables(tab, cluster, names):
 
 
 @trigger("opens-a-job")
-@known_bug("page-loses-typed-sql", match="the draft is gone")
 def test_typed_sql_outlives_a_look_at_the_jobs(tab, cluster, triggered):
     job = cluster.api.run("SELECT 1 AS n")[-1]["job"]
     tab.sign_in(cluster.api)
@@ -122,7 +117,6 @@ def test_typed_sql_outlives_a_look_at_the_jobs(tab, cluster, triggered):
 
 
 @trigger("revoked")
-@known_bug("page-loses-typed-sql", match="the draft is gone")
 def test_typed_sql_outlives_a_change_of_its_users_token(tab, cluster, triggered):
     old, new = (cluster.api.json("POST", "/v1/tokens", {"user": "ana", "role": "analyst"}) for _ in range(2))
     tab.sign_in(replace(cluster.api, token=old["token"]))
@@ -153,9 +147,22 @@ def test_a_saved_query_is_there_at_every_node(tab, cluster, node):
 
 
 @pytest.mark.parametrize("name", [control("upload.csv"), "goals.csv"])
-@known_bug("page-upload-errors-mislead", match=r"upload\.csv")
 def test_an_uploads_error_names_the_users_file(tab, cluster, name):
     tab.sign_in(cluster.api)
     tab.upload(name, b"depot,goal\na,1\nb,2\nc,3,4\n")
     news = tab.page.get_by_label("Catalog").locator("p").filter(has_not_text="Uploading").inner_text()
     assert name in news, news
+
+
+def test_an_empty_editor_replaces_no_saved_query_and_a_saved_query_no_draft(tab, cluster):
+    tab.sign_in(cluster.api)
+    for sql in ("SELECT 1", ""):
+        tab.editor.fill(sql)
+        tab.press("Save query")
+        tab.page.get_by_label("Name").fill("report")
+        tab.page.keyboard.press("Enter")
+    tab.press("report")
+    expect(tab.editor).to_have_text("SELECT 1")
+    tab.editor.fill(DRAFT)
+    tab.press("report")
+    assert tab.editor.inner_text() == DRAFT

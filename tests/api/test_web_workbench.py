@@ -86,6 +86,7 @@ def test_a_reload_keeps_the_draft_the_keys_and_the_saved_queries(tab):
     expect(tab.page.get_by_role("group", name="Column to draw").get_by_role("button")).to_have_text(["n"])
     expect(tab.row(0).nth(1)).to_have_text("2026")
     expect(tab.editor).to_have_text(sql + " -- more")
+    tab.page.once("dialog", lambda question: question.accept())
     tab.press("<b>By service")
     expect(tab.editor).to_have_text(sql)
 

@@ -18,6 +18,12 @@ import type { Column } from "./api/types";
 
 export type Catalog = { name: string; columns: Column[] }[];
 
+/** A name as SQL needs it. */
+export const quoted = (name: string) =>
+  /^[a-z_][a-z\d_]*$/.test(name) && !dialect.spec.keywords!.split(" ").includes(name)
+    ? name
+    : `"${name.replaceAll('"', '""')}"`;
+
 /** Our own keywords only: CodeMirror's dialects have hundreds that mean nothing here, and would bury the columns. */
 const dialect = SQLDialect.define({
   keywords:
@@ -62,7 +68,7 @@ function completions(catalog: Catalog) {
       label: name,
       detail: type.toLowerCase(),
       boost: 1,
-      apply: /^[a-z_]\w*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`,
+      apply: quoted(name),
     }));
   return (context: CompletionContext) => {
     const words = new Set(context.state.doc.toString().toLowerCase().split(/\W+/));

@@ -17,7 +17,7 @@ export const byName = new Intl.Collator("en", { numeric: true }).compare;
 /** An estimate and its margin, both rounded to the margin's second digit. The margin reaches the interval's far end. */
 export function withMargin(value: number, [low, high]: [number, number], isInteger: boolean): [string, string] {
   const margin = Math.max(value - low, high - value);
-  if (!(margin > 0 && Number.isFinite(margin))) return [roughly(value), margin === 0 ? "0" : "?"];
+  if (!(margin > 0 && Number.isFinite(margin))) return [roughly(value), "?"];
   const place = Math.max(Math.floor(Math.log10(margin)) - 1, isInteger ? 0 : -Infinity);
   // The allowance keeps a margin of 0.0024, which no float holds exactly, from being rounded up to 0.0025.
   return [inUnits(Math.round(value / 10 ** place), place), inUnits(Math.ceil(margin / 10 ** place - 1e-6) || 1, place)];
@@ -30,13 +30,19 @@ export function roughly(value: number) {
   return inUnits(Math.round(value / 10 ** place), place);
 }
 
-/** How many places a column of floats needs: those that show four digits of its median, or two if that is more. */
+/** Floats that all end within this many places were rounded on purpose. */
+const ROUNDED_PLACES_MAX = 8;
+
+/** The places for a column of floats: all, if they were rounded. Else those that show four digits of its median, or two. */
 export function placesFor(values: number[]) {
   const sizes = values
     .filter((value) => value !== 0)
     .map(Math.abs)
     .sort((a, b) => a - b);
-  const most = Math.min(Math.max(3 - Math.floor(Math.log10(sizes[sizes.length >> 1] ?? 1)), 2), 12);
+  const isRounded = sizes.every((size) => size < 1e6 && Number(size.toFixed(ROUNDED_PLACES_MAX)) === size);
+  const most = isRounded
+    ? ROUNDED_PLACES_MAX
+    : Math.min(Math.max(3 - Math.floor(Math.log10(sizes[sizes.length >> 1] ?? 1)), 2), 12);
   let places = 0;
   while (places < most && sizes.some((size) => Number(size.toFixed(places)) !== size)) places++;
   return places;

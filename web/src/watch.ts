@@ -54,6 +54,11 @@ export class Watch {
     return !this.error.value && (this.answer.value?.type ?? "estimate") === "estimate";
   }
 
+  /** Whether the job changes the catalog. Such a statement answers with a `result`. */
+  get isChange() {
+    return this.started.value?.columns[0]?.name === "result" && /\b(create|drop|alter)\b/i.test(this.sql.value);
+  }
+
   get mayStop() {
     return holder.value?.role === "administrator" || holder.value?.user === this.owner.value;
   }
@@ -90,14 +95,15 @@ export class Watch {
 
   /**
    * Called when another query replaces this one. A private job is stopped as soon as its id is known. A continuous one
-   * goes on, unless it was replaced before anyone saw it. Returns whether the job goes on only because it may be linked.
+   * goes on, unless it was replaced before anyone saw it. Returns whether the job goes on only because it is a change, or
+   * may be linked.
    */
   supersede() {
     const wasSeen = !this.isSuperseded;
     this.isSuperseded = true;
     if (this.isPrivate && !this.started.value) return false;
     const isUnwanted = this.isPrivate && this.isRunning && !(wasSeen && this.started.value!.stream);
-    if (isUnwanted && !this.mayBeLinked) void this.stop();
+    if (isUnwanted && !this.mayBeLinked && !this.isChange) void this.stop();
     this.leave();
     return isUnwanted && !this.isStopping.value;
   }
@@ -149,6 +155,8 @@ export class Watch {
   }
 
   private takeAnswer(answer: Answer) {
+    // A column may be called `constructor`.
+    for (const intervals of answer.intervals ?? []) Object.setPrototypeOf(intervals, null);
     const at = performance.now();
     this.pace = this.pace.filter((sample, place) => at - sample.at < PACE_MEMORY_MS || place === this.pace.length - 1);
     this.pace.push({ at, coverage: answer.coverage });

@@ -11,6 +11,8 @@ const ROW_PX = 30;
 /** The most rows that are in view at once, however tall the window is. */
 const ROWS_IN_VIEW = 28;
 const SPARE_ROWS = 8;
+/** A column is as wide as the longest value in this many rows. */
+const MEASURED_ROWS = 200;
 /** The most rows that can be scrolled through, since browsers cannot lay out a taller element. */
 const ROWS_MAX = 500_000;
 
@@ -26,6 +28,12 @@ interface Props {
 export function Grid({ sheet, sort, onSort, chosen, onChoose }: Props) {
   const { columns, lines, inexact, soFar, withheld } = sheet;
   const writers = useMemo(() => columns.map((column) => writerOf(column, sheet)), [lines]);
+  const widths = useMemo(() => {
+    const measured = lines.slice(0, MEASURED_ROWS);
+    return columns.map(({ name }, place) =>
+      Math.max(0, ...measured.map(({ row }) => writers[place]!(row[name] ?? null).length)),
+    );
+  }, [lines]);
   const [scrolledPx, setScrolledPx] = useState(0);
   const box = useRef<HTMLDivElement>(null);
   const count = Math.min(lines.length, ROWS_MAX);
@@ -52,12 +60,13 @@ export function Grid({ sheet, sort, onSort, chosen, onChoose }: Props) {
   }
 
   /** A column's heading. Clicks sort ascending, then descending, then in the query's own order. */
-  function heading(column: Column) {
+  function heading(column: Column, place: number) {
     const order = sort?.column !== column.name ? "none" : sort.isDescending ? "descending" : "ascending";
     const next = order === "descending" ? null : { column: column.name, isDescending: order === "ascending" };
     return (
       <th
         aria-sort={order}
+        style={{ "--characters": widths[place] }}
         class={`${isNumeric(column) ? "number" : ""} ${inexact.has(column.name) ? "with-margin" : ""}`}
       >
         <button title={column.type} onClick={() => onSort(next)}>
@@ -121,7 +130,8 @@ function writerOf(column: Column, { lines, aggregated }: Sheet): (value: Value) 
   if (isTime(column) && values().every((value) => !value || String(value).endsWith("T00:00:00Z")))
     return (value) => label(value).replace(" 00:00:00", "");
   // Years, ids and other keys read badly with commas.
-  const isAmount = aggregated?.size ? aggregated.has(column.name) : !/(^|_)id$|year/i.test(column.name);
+  const isAmount =
+    (!aggregated?.size || aggregated.has(column.name)) && !/((\b|_)(id|year|zip)|code)\)?$/i.test(column.name);
   if (!isNumeric(column) || !isAmount) return label;
   const isRounded = aggregated?.size && !isInteger(column);
   const places = isRounded ? placesFor(values().filter((value) => typeof value === "number")) : 0;
@@ -160,6 +170,12 @@ function Cell({ line, column, write, isInexact, isSoFar, isWithheld }: CellProps
       </td>
     );
   const interval = line.intervals[column.name];
+  if (interval?.every((end) => Number(end) === Number(value)))
+    return (
+      <td class={`${kind} inexact`}>
+        {grouped(label(value))} <span class="margin">± 0</span>
+      </td>
+    );
   const [figure, margin] = interval
     ? withMargin(Number(value), [Number(interval[0]), Number(interval[1])], isInteger(column))
     : [typeof value === "number" && !isInteger(column) ? roughly(value) : plain, "?"];

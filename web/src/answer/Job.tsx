@@ -98,11 +98,15 @@ function headline(watch: Watch) {
   }
   const took = watch.tookMs === undefined ? "" : ` in ${duration(watch.tookMs)}`;
   if (answer?.type === "final") {
-    const isWhole = !answer.skipped_records && !answer.warnings?.length;
-    const detail = isWhole ? "every record counted once" : "but some records are left out: see below";
+    const ifNoneSkipped = answer.warnings?.length
+      ? `with ${counted(answer.warnings.length, "warning")}: see below`
+      : "every record counted once";
+    const detail = answer.skipped_records ? "but some records are left out: see below" : ifNoneSkipped;
     return { kind: "exact", word: "Exact", figure: read + took, detail };
   }
   if (!answer && watch.error.value) return { kind: "failed", word: "Failed", figure: "", detail: "" };
+  if (!watch.isRunning && watch.isChange)
+    return { kind: "failed", word: watch.error.value ? "Failed" : "Cancelled", figure: "", detail: "" };
   if (!watch.isRunning) {
     const bound = typeof watch.asked === "string" ? "the error that was asked for" : `±${watch.asked.until_error}`;
     const byCancel = answer?.reason === "cancelled" && !watch.isStopping.value ? "stopped by a cancel" : "stopped";
@@ -162,13 +166,13 @@ function Head({ watch, job, onRunAgain }: Props & { job: string }) {
         </strong>
         <span class="coverage">{figure}</span>
         <span class="quiet">{detail}</span>
-        {watch.answer.value?.type === "stopped" && !isContinuous && watch.started.value!.keys && (
+        {watch.answer.value?.type === "stopped" && !isContinuous && !watch.isChange && watch.started.value!.keys && (
           <button onClick={onRunAgain}>Get the exact answer</button>
         )}
         <span class="grow" />
         {watch.isRunning && watch.mayStop && (
           <button onClick={stop} disabled={watch.isStopping.value}>
-            {watch.isStopping.value ? "Stopping…" : isContinuous ? "Stop" : "Stop and keep"}
+            {watch.isStopping.value ? "Stopping…" : isContinuous || watch.isChange ? "Stop" : "Stop and keep"}
           </button>
         )}
         <button onClick={share}>Share</button>

@@ -17,39 +17,44 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   const [wanted, setWanted] = useState("");
   const [history, isExact] = [watch.history.value, answer.type === "final"];
   const sheet = useMemo(() => {
-    const lines = answer.rows.map((row, place) => ({ row, intervals: answer.intervals?.[place] ?? {} }));
+    const lines = answer.rows.map((row, place) => ({
+      row,
+      intervals: answer.intervals?.[place] ?? Object.create(null),
+    }));
     const { so_far: soFar, withheld } = answer;
     const aggregated = aggregatedIn(columns, watch.started.value!.keys);
     return { columns, lines: sorted(lines, columns, sort), aggregated, inexact: estimatedIn(answer), soFar, withheld };
   }, [answer, sort]);
   const { keys, measures } = roles(columns, sheet.aggregated);
 
+  if (watch.isChange && answer.type === "stopped")
+    return <Empty title="Nothing was changed">The statement was cancelled before it made or replaced anything.</Empty>;
   if (answer.output)
     return (
       <Empty title={`${counted(answer.row_count, "row")} written`}>
-        They are in {answer.output}. {omissions(answer).join(" ")}
+        They are in {answer.output}. {caveats(answer).join(" ")}
       </Empty>
     );
   if (isExact && sheet.lines.length < answer.row_count)
     return (
       <Empty title={`${counted(answer.row_count, "row")}, too many to show here`}>
         The query has finished. Add a LIMIT, or fetch the rows with{" "}
-        <code>firstlight watch {watch.started.value!.job} --format csv</code>. {omissions(answer).join(" ")}
+        <code>firstlight watch {watch.started.value!.job} --format csv</code>. {caveats(answer).join(" ")}
       </Empty>
     );
   if (sheet.lines.length === 0) {
     if (isExact) {
-      const matched = omissions(answer).length > 0 ? "nothing that it read matched" : "nothing matched";
+      const matched = caveats(answer).length > 0 ? "nothing that it read matched" : "nothing matched";
       return (
         <Empty title="No rows">
-          The query ran to its end, and {matched}. {omissions(answer).join(" ")}
+          The query ran to its end, and {matched}. {caveats(answer).join(" ")}
         </Empty>
       );
     }
     return (
       <Empty title="No rows so far">
         Nothing in the {percent(answer.coverage)} that was read has matched. The rest still might.{" "}
-        {[...basisNote(answer), ...undecidedNote(answer), ...omissions(answer)].join(" ")}
+        {[...basisNote(answer), ...undecidedNote(answer), ...caveats(answer)].join(" ")}
       </Empty>
     );
   }
@@ -65,10 +70,15 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   const choose = (place: number) => setPicked({ row: sheet.lines[place]!.row, place });
 
   function save() {
-    const kind = isExact ? "exact" : `estimate-${percent(answer.coverage).replace(/[<%]/g, "")}-percent`;
+    const kind = isExact
+      ? answer.warnings?.length
+        ? "exact-with-warnings"
+        : "exact"
+      : `estimate-${percent(answer.coverage).replace(/[<%]/g, "")}-percent`;
     const coverage = isExact ? undefined : answer.coverage;
     const rows_omitted = answer.row_count - answer.rows.length || undefined;
-    download(`${watch.started.value!.job}-${kind}.csv`, toCsv(sheet, { coverage, rows_omitted }));
+    const skipped_records = answer.skipped_records || undefined;
+    download(`${watch.started.value!.job}-${kind}.csv`, toCsv(sheet, { coverage, rows_omitted, skipped_records }));
   }
 
   return (
@@ -141,8 +151,8 @@ function undecidedNote({ undecided }: Answer) {
   return [`${groups} not shown could still be in the exact answer.`];
 }
 
-/** The records and the files that an answer leaves out. */
-function omissions({ skipped_records, warnings }: Answer) {
+/** The records that an answer skipped, and its warnings. */
+function caveats({ skipped_records, warnings }: Answer) {
   const skipped = skipped_records ? [`${counted(skipped_records, "bad record")} skipped.`] : [];
   return [...skipped, ...(warnings ?? []).map((warning) => `Warning: ${warning}`)];
 }
@@ -157,7 +167,7 @@ function notes(answer: Answer) {
     rows.length < row_count
       ? `The first ${grouped(rows.length)} of ${counted(row_count, "row")}`
       : counted(row_count, "row");
-  if (type === "final") return [`${count}.`, ...omissions(answer)];
+  if (type === "final") return [`${count}.`, ...caveats(answer)];
   const mark = (column: string) =>
     withheld?.includes(column) ? "Withheld" : so_far?.includes(column) ? "Only so far" : "± ?";
   const reasons = Object.entries(no_interval ?? {}).map(([column, why]) => `${mark(column)} in ${column}: ${why}`);
@@ -168,6 +178,6 @@ function notes(answer: Answer) {
     ...basisNote(answer),
     ...undecidedNote(answer),
     ...reasons,
-    ...omissions(answer),
+    ...caveats(answer),
   ];
 }

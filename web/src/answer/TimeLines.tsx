@@ -6,23 +6,29 @@ import type { Column } from "../api/types";
 import { AMOUNTS, Chart } from "../Chart";
 import { byName, grouped, roughly } from "../figures";
 import { point, type Props } from "./charts";
+import { withGaps } from "./gaps";
 import { isTime, type Line, nameOf } from "./sheet";
 
 const SERIES_MAX = 8;
+const DAY_MS = 86_400_000;
 /** More points than this would take the browser seconds to draw. */
 const ROWS_MAX = 20_000;
 
-/** The key that can be the horizontal axis, if there is one. */
-export const timeAxisOf = (keys: Column[], lines: Line[]) =>
-  lines.length > ROWS_MAX
-    ? undefined
-    : keys.find((key) => isTime(key) && lines.some(({ row }) => row[key.name] !== lines[0]!.row[key.name]));
+const distinct = (keys: Column[], lines: Line[]) => new Set(lines.map(({ row }) => nameOf(row, keys))).size;
+
+/** The key that can be the horizontal axis: the finest time, unless two rows would get one place in one series. */
+export function timeAxisOf(keys: Column[], lines: Line[]) {
+  if (lines.length > ROWS_MAX || !keys.some(isTime) || distinct(keys, lines) < lines.length) return undefined;
+  const [finest] = keys.filter(isTime).sort((a, b) => distinct([b], lines) - distinct([a], lines));
+  return distinct([finest!], lines) > 1 ? finest : undefined;
+}
 
 type Own = { axis: Column; isPicked: boolean; onChoose(place: number): void };
 
 export function TimeLines({ lines, chosen, keys, measure, isExact, axis, isPicked, onChoose }: Props & Own) {
   const points = useMemo(() => {
-    const others = keys.filter((key) => key !== axis);
+    // A time that follows from the axis, as a date does from an hour, makes no series.
+    const others = keys.filter((key) => !isTime(key) || distinct([key, axis], lines) > distinct([axis], lines));
     return lines.map((line, place) => ({
       place,
       time: new Date(String(line.row[axis.name])),
@@ -42,6 +48,10 @@ export function TimeLines({ lines, chosen, keys, measure, isExact, axis, isPicke
   const drawn = points
     .filter(({ series, time }) => names.includes(series) && !Number.isNaN(time.getTime()))
     .sort((a, b) => a.time.getTime() - b.time.getTime());
+  const times = points.map(({ time }) => time);
+  const { broken, unlinked } = withGaps(drawn, times);
+  const days = (Number(drawn.at(-1)?.time) - Number(drawn[0]?.time)) / DAY_MS;
+  const areDates = drawn.every(({ time }) => time.getTime() % DAY_MS === 0);
   type Point = (typeof points)[0];
   const colour = ({ series }: Point) => colourOf(series);
   const emphasis = ({ series }: Point) => (isPicked && series !== current.series ? 0.3 : 1);
@@ -53,12 +63,19 @@ export function TimeLines({ lines, chosen, keys, measure, isExact, axis, isPicke
   const options = (width: number): Plot.PlotOptions => ({
     marginBottom: 34,
     marginRight: 12,
-    x: { type: "utc", label: null, ticks: width / 90, tickSize: 0, tickPadding: 8, inset: 6 },
+    x: {
+      type: "utc",
+      label: null,
+      ticks: areDates && days <= width / 90 ? "day" : width / 90,
+      tickSize: 0,
+      tickPadding: 8,
+      inset: 6,
+    },
     y: { ...AMOUNTS, zero: true },
     color: { type: "identity" },
     opacity: { type: "identity" },
     marks: [
-      Plot.areaY(isExact ? [] : drawn, {
+      Plot.areaY(isExact ? [] : broken, {
         x: "time",
         y1: "low",
         y2: "high",
@@ -67,9 +84,9 @@ export function TimeLines({ lines, chosen, keys, measure, isExact, axis, isPicke
         fillOpacity: (it) => (isPicked ? 0.3 * emphasis(it) ** 2 : 0.3 / Math.sqrt(names.length)),
         className: "bands",
       }),
-      Plot.lineY(drawn, { ...at, z: "series", stroke: colour, strokeOpacity: emphasis, className: "series" }),
+      Plot.lineY(broken, { ...at, z: "series", stroke: colour, strokeOpacity: emphasis, className: "series" }),
       // A series with a single point has no line.
-      Plot.dot(drawn.length <= width / 8 ? drawn : [], { ...at, r: 2, fill: colour, fillOpacity: emphasis }),
+      Plot.dot(drawn.length <= width / 8 ? drawn : unlinked, { ...at, r: 2, fill: colour, fillOpacity: emphasis }),
       Plot.dot([current], { ...at, r: 4, stroke: colour, strokeWidth: 2, fill: "var(--card)" }),
       Plot.tip(drawn, Plot.pointer({ ...at, title: about, fill: "var(--card)", stroke: "var(--line)" })),
     ],

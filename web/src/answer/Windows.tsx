@@ -11,8 +11,9 @@ import { counted, duration, grouped } from "../figures";
 import { Empty, Measures, Stat } from "../parts";
 import type { Watch } from "../watch";
 import { download, freeName, toCsv } from "./csv";
+import { withGaps } from "./gaps";
 import { Grid } from "./Grid";
-import { aggregatedIn, isNumeric, label, nameOf, type Sort, sorted } from "./sheet";
+import { aggregatedIn, isNumeric, isTime, label, nameOf, type Sort, sorted } from "./sheet";
 
 const SERIES_MAX = 6;
 
@@ -26,7 +27,7 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
   // A program's rows are a key and a value.
   const keyNames = watch.started.value!.keys ?? ["key"];
   const changing = columns.filter(({ name }) => !keyNames.includes(name));
-  const keys = columns.filter(({ name }) => keyNames.includes(name) && !/^window_(start|end)$/.test(name));
+  const keys = columns.filter((column) => keyNames.includes(column.name) && !namesItsWindow(column, windows));
   const measures = changing.filter(isNumeric);
   const measure = (measures.find(({ name }) => name === wanted) ?? measures[0])?.name;
   // The window that was chosen stays, in its newest state, after it has become too old for the chart.
@@ -47,15 +48,23 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
 
   function save() {
     const bounds = ["window_start", "window_end"].filter((name) => !columns.some((column) => column.name === name));
-    const omitted = freeName("rows_omitted", new Set(columns.map(({ name }) => name)));
-    const lines = published.flatMap(({ start, end, rows, row_count, error }) =>
-      (error ? [{ window_error: error }] : rows).map((row) => ({
-        row: { window_start: start, window_end: end, [omitted]: row_count - rows.length, ...row },
+    const taken = new Set(columns.map(({ name }) => name));
+    const [omitted, skipped] = [freeName("rows_omitted", taken), freeName("skipped_records", taken)];
+    const lines = published.flatMap(({ start, end, rows, row_count, error, skipped_records = 0 }) =>
+      (error || (skipped_records && rows.length === 0) ? [{ window_error: error ?? null }] : rows).map((row) => ({
+        row: {
+          window_start: start,
+          window_end: end,
+          [omitted]: row_count - rows.length,
+          [skipped]: skipped_records,
+          ...row,
+        },
       })),
     );
     const all = [...bounds.map((name) => ({ name, type: "TIMESTAMP" })), ...columns];
     if (failed.length > 0) all.push({ name: "window_error", type: "VARCHAR" });
     if (published.some(({ rows, row_count }) => rows.length < row_count)) all.push({ name: omitted, type: "BIGINT" });
+    if (published.some(({ skipped_records }) => skipped_records)) all.push({ name: skipped, type: "BIGINT" });
     download(`${watch.started.value!.job}-windows.csv`, toCsv({ columns: all, lines, inexact: new Set() }));
   }
 
@@ -126,6 +135,10 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
   );
 }
 
+/** Whether a key is a time that is the same in all rows of a window, as its start is under any alias. */
+const namesItsWindow = (key: Column, windows: TimeWindow[]) =>
+  isTime(key) && windows.every(({ rows }) => rows.every((row) => row[key.name] === rows[0]![key.name]));
+
 function Intake({ watch, name }: { watch: Watch; name: string }) {
   const { data: stream, error } = usePolled<Stream>(`streams/${encodeURIComponent(name)}`, 1_000);
   // An idle stream's watermark stands still once nothing waits for it, and that is no lag.
@@ -187,11 +200,13 @@ function Series({ windows, keys, measure, shown, children }: SeriesProps) {
     rows.flatMap((row) => {
       const name = nameOf(row, keys);
       return names.includes(name)
-        ? { time: new Date(start), value: Number(row[measure] ?? NaN), name, colour: colour(name), seq }
+        ? { time: new Date(start), value: Number(row[measure] ?? NaN), series: name, colour: colour(name), seq }
         : [];
     }),
   );
   const [final, at] = [points.filter(({ seq }) => seq), { x: "time", y: "value" }];
+  const starts = windows.map(({ start }) => new Date(start));
+  const { broken } = withGaps(final, starts);
   const options = (width: number): Plot.PlotOptions => ({
     marginBottom: 26,
     marginRight: 28,
@@ -208,8 +223,8 @@ function Series({ windows, keys, measure, shown, children }: SeriesProps) {
     color: { type: "identity" },
     marks: [
       Plot.ruleX([new Date(shown.start)], { stroke: "var(--ghost)", strokeWidth: 12, strokeOpacity: 0.4 }),
-      Plot.lineY(final, { ...at, z: "name", stroke: "colour", strokeWidth: 2 }),
-      Plot.dot(final, { ...at, r: 2.5, fill: "colour", title: ({ name, value }) => `${name}: ${value}` }),
+      Plot.lineY(broken, { ...at, z: "series", stroke: "colour", strokeWidth: 2 }),
+      Plot.dot(final, { ...at, r: 2.5, fill: "colour", title: ({ series, value }) => `${series}: ${value}` }),
       Plot.dot(
         points.filter(({ seq }) => !seq),
         { ...at, r: 3.5, stroke: "colour", fill: "var(--card)" },

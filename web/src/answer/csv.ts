@@ -1,6 +1,6 @@
 // An answer as a CSV file, for a spreadsheet.
 //
-// Invariant: no cell is a formula, and the file itself says if it is an estimate or lacks rows.
+// Invariant: no cell is a formula, and the file itself says if it is an estimate or lacks rows or records.
 
 import type { Column, Value } from "../api/types";
 import { isNumeric, type Line, type Sheet, text } from "./sheet";
@@ -12,7 +12,7 @@ interface Field {
 }
 
 /** What every row of the file says of the answer as a whole. An exact, whole answer has neither. */
-type Caveats = { coverage?: number; rows_omitted?: number };
+type Caveats = { coverage?: number; rows_omitted?: number; skipped_records?: number };
 
 /** The characters that make a spreadsheet read a cell as a formula, with their full-width forms. */
 const FORMULA = /^(\s*[=+\-@＝＋－＠]|[\t\r\n])/;
@@ -46,7 +46,8 @@ export function toCsv({ columns, lines, inexact, soFar, withheld }: Sheet, cavea
     if (value !== undefined) fields.push({ name: freeName(name, taken), of: () => value, isNumber: true });
   const header = fields.map(({ name }) => cell(name, false));
   const records = lines.map((line) => fields.map(({ of, isNumber }) => cell(of(line), isNumber)));
-  return [header, ...records].map((record) => record.join(",") + "\r\n").join("");
+  // Readers skip a blank line.
+  return [header, ...records].map((record) => (record.join(",") || '""') + "\r\n").join("");
 }
 
 /** An apostrophe keeps text from being a formula. Semicolons and tabs are quoted, since some spreadsheets split there. */

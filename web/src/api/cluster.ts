@@ -33,7 +33,9 @@ const lastSignOut = () => localStorage.getItem("signed-out") ?? "";
 /** Signs this tab out if another has signed out since this one signed in. The tab may have been asleep or away. */
 export function followOtherTabs() {
   const seen = sessionStorage.getItem("signed-out");
-  if (seen !== null && seen !== lastSignOut()) endSession();
+  if (seen === null || seen === lastSignOut()) return;
+  sessionStorage.clear();
+  endSession();
 }
 
 export const storedToken = () => sessionStorage.getItem("token") ?? localStorage.getItem("token");
@@ -63,6 +65,7 @@ export async function signIn(candidate: string, remember = false) {
 }
 
 export function signOutOfEveryTab() {
+  sessionStorage.clear();
   signOut();
   localStorage.setItem("signed-out", String(Math.random()));
 }
@@ -72,9 +75,10 @@ function signOut(because = "") {
   endSession(because);
 }
 
+/** Drafts stay, for a user whose token was revoked and who signs in with another. */
 function endSession(because = "") {
   session.abort();
-  sessionStorage.clear();
+  sessionStorage.removeItem("token");
   token = outage.value = "";
   signedOutBecause.value = because;
   holder.value = null;
@@ -142,6 +146,9 @@ export async function send<T>(
 }
 
 export const get = <T>(path: string, signal: AbortSignal) => send<T>(path, { signal }, (response) => response.json());
+
+/** A text that nothing else has, such as the key that makes a request safe to repeat. */
+export const randomKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 export const pause = (ms = RETRY_PAUSE_MS) => new Promise((wake) => setTimeout(wake, ms));
 

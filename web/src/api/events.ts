@@ -3,7 +3,7 @@
 // Invariant: what is passed on never goes backward, whichever nodes it comes from. `started` and each window pass once,
 // each estimate covers more than the last, and no number loses a digit.
 
-import { get, moveOnFrom, node, originOf, pause, Refusal, send } from "./cluster";
+import { get, moveOnFrom, node, originOf, pause, randomKey, Refusal, send } from "./cluster";
 import { claimConnection, mayHoldConnection } from "./tabs";
 import type { JobEvent, Progress, Submission } from "./types";
 
@@ -23,7 +23,7 @@ export class TableChanged extends Refusal {}
 export type Target = { submission: Submission } | { job: string; after: number };
 
 export async function* follow(target: Target, signal: AbortSignal): AsyncGenerator<JobEvent> {
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const key = randomKey();
   let [seq, coverage, hasStarted] = ["job" in target ? target.after : 0, -1, false];
   let polled: Progress | undefined;
   let omitsLarge = false;
@@ -123,7 +123,7 @@ function parse(line: string): JobEvent {
   if (!/[:,[]-?\d{16,}[,}\]]/.test(line)) return JSON.parse(line);
   const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
   // The mark is random, so that no string in the data can pass for a number.
-  const mark = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const mark = randomKey();
   const marked = line.replace(stringOrNumber, (token) => (/^-?\d{16,}$/.test(token) ? `"${mark}${token}"` : token));
   const event = JSON.parse(marked, (_, value) =>
     typeof value === "string" && value.startsWith(mark) ? BigInt(value.slice(mark.length)) : value,

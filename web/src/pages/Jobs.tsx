@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import type { JobSummary } from "../api/types";
 import { usePolled } from "../api/usePolled";
-import { counted, percent } from "../figures";
+import { counted, percent, utc } from "../figures";
 import { Empty } from "../parts";
 
 const SHOWN_MAX = 200;
@@ -14,8 +14,6 @@ const BADGES = {
   finished: ["exact", "Exact"],
   failed: ["failed", "Failed"],
 };
-
-const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
 export function JobsPage() {
   const [filter, setFilter] = useState("");
@@ -89,7 +87,7 @@ function JobRow({ job, user, submitted, state, coverage, name, windows, sql }: J
       </td>
       <td class="number">{windows === null ? read : counted(windows, "window")}</td>
       <td>{user}</td>
-      <td class="quiet">{moment.format(new Date(submitted))}</td>
+      <td class="quiet">{utc(submitted)}</td>
     </tr>
   );
 }

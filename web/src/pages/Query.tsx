@@ -8,7 +8,8 @@ import { Job } from "../answer/Job";
 import { isNumeric } from "../answer/sheet";
 import type { Stream, Submission, Table } from "../api/types";
 import { usePolled } from "../api/usePolled";
-import { type Catalog, createEditor } from "../editor";
+import { draft, isUnsaved, noteKept, setDraft } from "../draft";
+import { type Catalog, createEditor, quoted } from "../editor";
 import { Empty } from "../parts";
 import { Watch } from "../watch";
 import { SaveButton } from "./Saved";
@@ -21,7 +22,7 @@ const CATALOG_PERIOD_MS = 15_000;
 /** The job being watched. It outlives this component, so visiting another page loses none of the job's history. */
 export const watched = signal<Watch | null>(null);
 
-/** The job before it, if that was left running in case its link had been copied from the address bar. */
+/** The job before it, if that was left running: it saves something, or its link may have been copied. */
 const spared = signal<Watch | null>(null);
 
 addEventListener("blur", () => {
@@ -48,20 +49,26 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
   const [untilError, setUntilError] = useState("");
   const streams = usePolled<Stream[]>("streams", CATALOG_PERIOD_MS).data ?? [];
   const [uploads, setUploads] = useState(0);
-  // A statement that changes the catalog answers with a `result`.
-  const mayChange = watched.value?.started.value?.columns[0]?.name === "result";
-  const change = mayChange && watched.value!.answer.value && watched.value!.started.value!.job;
+  /** The SQL of a job that was opened while the editor had unsaved text. */
+  const [offered, setOffered] = useState<string>();
+  const change = watched.value?.isChange && watched.value!.answer.value && watched.value!.started.value!.job;
   const listed = usePolled<Table[]>("tables", CATALOG_PERIOD_MS, undefined, `${uploads} ${change}`).data;
   const tables = listed?.filter(({ name }) => !streams.some((stream) => stream.name === name));
   catalog.current = [...(tables ?? []), ...streams];
   const current = watched.value;
   const [startedJob, sql] = [current?.started.value?.job, current?.sql.value];
 
-  const write = (insert: string) =>
+  /** Replaces the editor's text, unless that is unsaved and its user wants it kept. Returns whether it did. */
+  function write(insert: string) {
+    if (isUnsaved() && !confirm("Replace the SQL that you typed? It has been neither run nor saved.")) return false;
     editor.current!.dispatch({ changes: { from: 0, to: editor.current!.state.doc.length, insert } });
+    noteKept(insert);
+    setOffered(undefined);
+    return true;
+  }
 
   function run() {
-    const sql = editor.current!.state.doc.toString().trim();
+    const sql = editor.current!.state.doc.toString().trimEnd();
     if (!sql) return editor.current!.focus();
     closeCompletion(editor.current!);
     // Each window of a continuous query is exact, so it has no error to stop at.
@@ -69,10 +76,9 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
   }
 
   useLayoutEffect(() => {
-    const onChange = (sql: string) => sessionStorage.setItem("draft", sql);
-    editor.current = createEditor(host.current!, sessionStorage.getItem("draft") ?? "", {
+    editor.current = createEditor(host.current!, draft(), {
       catalog: () => catalog.current,
-      onChange,
+      onChange: setDraft,
     });
     editor.current.focus();
     return () => editor.current!.destroy();
@@ -101,12 +107,14 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
     const opened = typeof current?.asked === "string" ? current.asked : undefined;
     const shown = opened ?? startedJob;
     if (!sql || !shown || shown === sessionStorage.getItem("draft-of")) return;
-    if (opened) write(sql);
+    if (!opened || draft().trim() === sql.trim()) noteKept(sql);
+    else if (isUnsaved()) setOffered(sql);
+    else write(sql);
     sessionStorage.setItem("draft-of", shown);
   }, [sql, startedJob]);
 
   function insert(name: string) {
-    editor.current!.dispatch(editor.current!.state.replaceSelection(name));
+    editor.current!.dispatch(editor.current!.state.replaceSelection(quoted(name)));
     editor.current!.focus();
   }
 
@@ -131,12 +139,18 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
             </select>
             <SaveButton sql={() => editor.current!.state.doc.toString()} />
           </div>
+          {offered && offered === sql && (
+            <p class="notice spared">
+              <span class="grow">The editor still has what you typed. The job below ran other SQL.</span>
+              <button onClick={() => write(offered)}>Edit its SQL</button>
+            </p>
+          )}
           {spared.value && spared.value.started.value?.job !== job && <Spared watch={spared.value} />}
         </section>
         {current ? (
           <Job key={current} watch={current} showsExecution={showsExecution} onRunAgain={() => submit(sql!)} />
         ) : (
-          tables && <Welcome tables={tables} streams={streams} onPick={(sql) => (write(sql), run())} />
+          tables && <Welcome tables={tables} streams={streams} onPick={(sql) => write(sql) && run()} />
         )}
       </main>
       <Sidebar
@@ -155,8 +169,8 @@ function Spared({ watch }: { watch: Watch }) {
   return (
     <p class="notice spared">
       <span class="grow">
-        <a href={`#/jobs/${watch.started.value!.job}`}>Your last query</a> was left to finish, in case you copied its
-        link.
+        <a href={`#/jobs/${watch.started.value!.job}`}>Your last {watch.isChange ? "statement" : "query"}</a> was left
+        to finish, {watch.isChange ? "since it changes what is saved" : "in case you copied its link"}.
       </span>
       <button onClick={() => watch.stop()}>Stop it</button>
     </p>
@@ -165,7 +179,6 @@ function Spared({ watch }: { watch: Watch }) {
 
 /** Example queries for a new user, made from the catalog so that they run. */
 function Welcome({ tables, streams, onPick }: { tables: Table[]; streams: Stream[]; onPick(sql: string): void }) {
-  const quoted = (name: string) => (/^[a-z_][a-z\d_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`);
   const largest = tables.toSorted((a, b) => b.bytes - a.bytes)[0];
   const keys = largest?.columns.filter(({ type }) => type === "VARCHAR").slice(0, 2) ?? [];
   const amount = largest?.columns.findLast((column) => isNumeric(column) && !/id$/i.test(column.name));

@@ -5,6 +5,7 @@
 import { signal } from "@preact/signals";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { holder } from "../api/cluster";
+import { noteKept } from "../draft";
 import { byName } from "../figures";
 
 /** Counts the changes, in this tab or another, so that the list is drawn again. */
@@ -26,11 +27,13 @@ export function SaveButton({ sql }: { sql(): string }) {
 
   function save(event: Event) {
     event.preventDefault();
+    if (!sql().trim()) return alert("The query was not saved: the editor is empty.");
     try {
       localStorage.setItem(keyOf(field.current!.value.trim()), sql());
     } catch {
       return alert("The query was not saved: this browser's storage is full. Delete some saved queries.");
     }
+    noteKept(sql());
     changes.value++;
     setName(undefined);
   }
@@ -63,6 +66,7 @@ export function SavedList({ onPick }: { onPick(sql: string): void }) {
   return (
     <>
       {names.length > 0 && <h2>Saved</h2>}
+      {names.length > 0 && <p class="quiet">in this browser, at {location.host} only</p>}
       {names.map((name) => (
         <div class="saved" key={name}>
           <button onClick={() => onPick(localStorage.getItem(keyOf(name)) ?? "")}>
