@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import json
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime, time
 from decimal import Decimal
@@ -134,8 +134,10 @@ def is_altered_by_pandas(type_: pa.DataType) -> bool:
 def from_frame(frame: Frame) -> pa.Table:
     pandas_frame: Any = frame
     if names := getattr(getattr(frame, "index", None), "names", None):
-        # A pandas index is data only if someone has named it. The name may be 0.
-        has_index = any(name is not None for name in names)
+        # Integers with no name only number the rows. The name may be 0.
+        is_numbering = list(names) == [None] and pandas_frame.index.inferred_type in ("integer", "empty")
+        if has_index := not is_numbering:
+            pandas_frame = pandas_frame.rename_axis(index=_names_of_levels(names, pandas_frame.columns))
         table = pa.Table.from_pandas(pandas_frame, preserve_index=has_index)
         levels = map(pandas_frame.index.get_level_values, range(len(names) if has_index else 0))
         for field, values in zip(table.schema, [*(it for _, it in pandas_frame.items()), *levels], strict=True):
@@ -147,6 +149,17 @@ def from_frame(frame: Frame) -> pa.Table:
         _refuse_polars_objects(frame)
         table = pa.RecordBatchReader.from_stream(frame).read_all()
     return _with_pandas_types_as_text(table)
+
+
+def _names_of_levels(names: Sequence[Any], columns: Iterable[Any]) -> list[Any]:
+    """Names the levels of an index that have no name, as `reset_index` does, and unlike any column."""
+    taken = {str(name).lower() for name in (*names, *columns)}
+
+    def free(name: str) -> str:
+        return free(f"{name}_") if name in taken else name
+
+    spare = ["index"] if len(names) == 1 else [f"level_{place}" for place in range(len(names))]
+    return [free(other) if name is None else name for name, other in zip(names, spare, strict=True)]
 
 
 def _refuse_polars_objects(frame: Any) -> None:

@@ -217,7 +217,6 @@ INDEXES = [pd.date_range("2026-01-01", periods=2), pd.Index(["D001", "D002"])]
 
 
 @pytest.mark.parametrize("index", INDEXES, ids=["dates", "labels"])
-@known_bug("clients-unnamed-index-is-dropped", match="False = index_is_kept_or_missed")
 def test_an_index_of_data_is_kept_or_warned_of(cluster, name, index):
     assert index_is_kept_or_missed(cluster, name, index)
 
@@ -225,3 +224,11 @@ def test_an_index_of_data_is_kept_or_warned_of(cluster, name, index):
 @pytest.mark.parametrize("index", INDEXES, ids=["dates", "labels"])
 def test_control_a_named_index_is_kept(cluster, name, index):
     assert index_is_kept_or_missed(cluster, name, index.rename("key"))
+
+
+def test_unnamed_levels_of_an_index_get_names_that_no_column_has(cluster, name):
+    frame = pd.DataFrame({"Level_0": [5]}, index=pd.MultiIndex.from_tuples([("a", 1)]))
+    client.connect(cluster.folder).upload_table(name, frame)
+    [row] = cluster.api.run(f"FROM {name}")[-1]["rows"]
+    assert list(row.values()) == [5, "a", 1]
+    assert list(row)[1:] == ["level_0_", "level_1"]
