@@ -331,7 +331,10 @@ impl Client {
 
     /// Asks a node to hand over its work and exit. Returns once the node has accepted, not once it has left.
     pub async fn drain(&self, node: &str) -> Result<NodeSummary, Error> {
-        self.fetch(ApiRequest::new(Method::POST, &["nodes", node, "drain"]), Timeouts::BRIEF).await
+        // A copy of the request that arrives late must not stop the node's next process.
+        let meant = self.nodes().await?.iter().find(|member| member.id == node).map_or(0, |member| member.incarnation);
+        let request = ApiRequest::new(Method::POST, &["nodes", node, "drain"]).query(format!("incarnation={meant}"));
+        self.fetch(request, Timeouts::BRIEF).await
     }
 
     /// The members as the node at `url` sees them. Makes one attempt, with no failover and no deadline.

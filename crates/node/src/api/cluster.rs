@@ -56,9 +56,13 @@ impl ClusterApi {
     }
 
     /// Asks a member to hand its work over and leave, and returns once it has heard. `None` if none has that name.
-    pub async fn drain(&self, name: &str) -> Result<Option<NodeSummary>, Failure> {
+    /// Given an `incarnation`, it refuses to touch any other.
+    pub async fn drain(&self, name: &str, incarnation: Option<u32>) -> Result<Option<NodeSummary>, Failure> {
         let members = self.membership.members();
         let Some(member) = members.of_all_builds().find(|member| member.name == name) else { return Ok(None) };
+        if incarnation.is_some_and(|meant| meant != member.id.incarnation) {
+            return Err(Failure::Permanent(format!("node {name} has started again, and was not drained; ask again")));
+        }
         let ask = async {
             if !members.of_other_builds().contains(&member.id) {
                 return self.exchange.call(member.id, NO_JOB, encode(&PeerRequest::Drain)).recv().await.map(drop);

@@ -19,6 +19,11 @@ pub(super) struct NodesParameters {
     load: bool,
 }
 
+#[derive(Deserialize)]
+pub(super) struct DrainParameters {
+    incarnation: Option<u32>,
+}
+
 /// Liveness: whether the process answers at all. A restart would mend no other fault, so nothing else is checked.
 #[utoipa::path(get, path = "/healthz", responses((status = OK, body = String)))]
 pub(super) async fn health() -> &'static str {
@@ -57,17 +62,21 @@ pub(super) async fn nodes(
 #[utoipa::path(
     post,
     path = "/v1/nodes/{name}/drain",
-    params(("name" = String, Path)),
+    params(
+        ("name" = String, Path),
+        ("incarnation" = Option<u32>, Query, description = "Refuses the request if the node has started again since."),
+    ),
     responses((status = OK, body = NodeSummary))
 )]
 /// Asks a node to hand its work over, and leave.
 pub(super) async fn drain(
     State(cluster): State<ClusterApi>,
     Path(name): Path<String>,
+    Query(parameters): Query<DrainParameters>,
 ) -> Result<Json<NodeSummary>, Refused> {
     let unknown =
         || Refused::new(StatusCode::NOT_FOUND, format!("there is no node {name}; `firstlight nodes` lists them"));
-    Ok(Json(cluster.drain(&name).await?.ok_or_else(unknown)?))
+    Ok(Json(cluster.drain(&name, parameters.incarnation).await?.ok_or_else(unknown)?))
 }
 
 /// This node's metrics, for Prometheus.

@@ -29,7 +29,8 @@ pub struct AddAttempt {
     pub replaces: Vec<u64>,
 }
 
-/// Marks an attempt that must not take effect. It is kept, since a node may stay frozen for any time.
+/// Marks an attempt that must have no further effect: with `true` if it was given up, and `false` if it has succeeded.
+/// It is kept, since a node may stay frozen for any time.
 fn abandoned_key(attempt: u64) -> String {
     format!("abandoned_adds/{attempt:016x}")
 }
@@ -101,16 +102,25 @@ impl Catalog {
             check_name().await?;
             // After `stored` was read, so that the swap fails if a successor has written since this check.
             if let Some(id) = attempt.id
-                && self.meta.get(&abandoned_key(id)).await?.is_some()
+                && let Some(mark) = self.meta.get(&abandoned_key(id)).await?
             {
-                return Err(Failure::Permanent(format!("this attempt to add {name} was replaced by another")));
+                if decode(&mark.value)? {
+                    return Err(Failure::Permanent(format!("this attempt to add {name} was replaced by another")));
+                }
+                let dropped = || Failure::Permanent(format!("{name} was added, and has been dropped since"));
+                let present = self.meta.get(&key).await?.ok_or_else(dropped)?;
+                return Ok(decode::<CatalogEntry>(&present.value)?.into_summary());
             }
             if let Put::Written(version) = self.swap_entry(&name, stored.map(|it| it.version), &entry).await? {
                 let checked = check_name().await;
                 if let Err(Failure::Permanent(_)) = checked {
                     self.meta.delete_if(&key, version).await?;
                 }
-                return checked.map(|()| entry.into_summary());
+                checked?;
+                if let Some(id) = attempt.id {
+                    _ = self.meta.put_if(&abandoned_key(id), None, encode(&false)).await?;
+                }
+                return Ok(entry.into_summary());
             }
         }
     }
