@@ -64,7 +64,8 @@ def test_a_window_that_is_too_large_fails_alone_however_it_is_divided(tmp_path, 
             # Luck decides whether the job is failed for the node's memory, or its reducers start again for ever.
             is_stuck = job["stats"]["partitions_rebuilt"] > 64 or peak_mib > 2 * MEMORY_MIB
             has_failed = "far past its budget" in (job["error"] or "")
-            assert not (is_stuck or has_failed), f"the large window stopped its query, at {peak_mib} MiB"
+            has_stopped = is_stuck or has_failed
+            assert not has_stopped, f"the large window stopped its query, at {peak_mib} MiB"
             return job["windows"] == 2
 
         wait_until(has_published, "both windows are published")
