@@ -1,0 +1,68 @@
+"""An estimate takes nothing for certain that a window, a filter or a join makes of the groups seen so far."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from support.bugs import control, known_bug
+from support.cluster import running_cluster
+from support.landing import write
+from support.pause_points import between_cuts
+
+ROWS = 2_000_000
+DEPOTS = "(SELECT depot, count(*) AS n, count(DISTINCT parcel) AS parcels FROM scans GROUP BY depot) AS depots"
+TIERS = "(VALUES ('small', 0, 390000), ('large', 390000, 9999999)) AS tiers(tier, low, high)"
+
+
+@pytest.fixture(scope="module")
+def cluster(firstlight, tmp_path_factory):
+    """Each of five depots has 400,000 parcels. Five customers have nearly all, and 800 others have one each."""
+    folder, parcel = tmp_path_factory.mktemp("scans"), np.arange(ROWS)
+    customer = np.where(parcel % 2500 == 0, parcel // 2500, 1000 + parcel % 5)
+    scans = pa.table({"parcel": parcel, "depot": parcel % 5, "customer": customer})
+    write(folder, "0.parquet", scans, row_group_size=20_000)
+    with running_cluster(firstlight, tmp_path_factory.mktemp("nodes"), nodes=1, threads=2) as cluster:
+        cluster.add_table("scans", folder, "1/16", sample_seed=1)
+        cluster.run("table", "wait", "scans")
+        yield cluster
+
+
+def stop_and_exact_rows(cluster, sql: str) -> tuple[dict, list[dict]]:
+    stop = cluster.api.run(f"{sql} {between_cuts(8)}", every="10ms", seed=1, until_error="10%")[-1]
+    return stop, cluster.api.run(sql)[-1]["rows"]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        control("count(*) OVER (ORDER BY customer)"),
+        pytest.param("row_number() OVER (ORDER BY customer)", id="row_number"),
+        pytest.param("sum(CASE WHEN customer < 1000 THEN 1 ELSE 0 END) OVER ()", id="sum"),
+    ],
+)
+@known_bug("estimates-window-of-keys-passes-for-exact", match="nothing says that it is not exact")
+def test_a_window_function_of_the_keys_is_exact_or_marked(cluster, call):
+    sql = f"SELECT customer, count(*) AS n, {call} AS v FROM scans GROUP BY customer ORDER BY customer DESC"
+    stop, exact = stop_and_exact_rows(cluster, sql)
+    marked = [*stop.get("so_far", []), *stop.get("no_interval", {}), *(stop.get("intervals") or [{}])[0]]
+    assert "v" in marked or stop["rows"][0]["v"] == exact[0]["v"], "nothing says that it is not exact"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        control(f"SELECT depot, tier, n FROM {DEPOTS} JOIN {TIERS} ON parcels >= low AND parcels < high"),
+        pytest.param(
+            f"SELECT depot, tier, n FROM {TIERS} LEFT JOIN {DEPOTS} ON parcels >= low AND parcels < high", id="join"
+        ),
+        pytest.param(
+            f"SELECT depot, n FROM (FROM {DEPOTS} ORDER BY n DESC LIMIT 10) WHERE parcels < 390000", id="limit"
+        ),
+        pytest.param(f"SELECT depot, n FROM {DEPOTS} QUALIFY sum(parcels) OVER () < 1950000", id="qualify"),
+    ],
+)
+@known_bug("estimates-late-filter-that-hides-nothing", match="rows that the exact answer lacks")
+def test_a_job_does_not_stop_on_a_condition_that_is_only_true_so_far(cluster, sql):
+    stop, exact = stop_and_exact_rows(cluster, sql)
+    shown, right = ({(row["depot"], row.get("tier")) for row in rows} for rows in (stop["rows"], exact))
+    assert shown <= right, "it stopped with rows that the exact answer lacks"
