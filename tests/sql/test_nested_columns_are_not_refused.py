@@ -1,15 +1,14 @@
-"""A lake's struct may lose all its first members, and `unnest` may stand beside any alias."""
+"""A lake's struct may gain a member, and `unnest` may stand beside any alias."""
 
 import pyarrow as pa
 import pytest
-from pyiceberg.types import StringType
 
 from support.api import RefusedError
 from support.binary import Firstlight
 from support.bugs import control, known_bug
 from support.cluster import running_cluster
 from support.files import SMALL
-from support.lakes import Iceberg
+from support.lakes import Delta, Iceberg
 
 
 @pytest.fixture(scope="module")
@@ -18,17 +17,17 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-@pytest.mark.parametrize("others", [control({"country": "NO"}), pytest.param({}, id="all_members")])
-@known_bug("lakes-struct-with-only-new-members", raises=RefusedError, match="cannot be read as STRUCT")
-def test_a_structs_members_may_be_replaced_by_another(cluster, tmp_path, others):
-    rows = pa.table({"id": [1], "dest": [{"zip": 501, "plus4": 1} | others]})
-    lake, name = Iceberg(tmp_path, rows.schema), f"scans{len(others)}"
+@pytest.mark.parametrize("added", [control({}), pytest.param({"city": "Oslo"}, id="new_member")])
+@pytest.mark.parametrize("kind", [Delta, Iceberg])
+@known_bug("lakes-struct-gains-or-loses-a-member", raises=RefusedError, match="cannot be read as STRUCT")
+def test_a_lakes_struct_may_gain_a_member(cluster, tmp_path, kind, added):
+    rows = pa.table({"id": [1], "dest": [{"zip": 501}]})
+    lake, name = kind(tmp_path, rows.schema), f"{kind.__name__.lower()}{len(added)}"
     lake.append(rows)
     cluster.add_table(name, lake.root)
-    lake.table.update_schema().add_column(("dest", "postcode"), StringType()).commit()
-    lake.table.update_schema().delete_column("dest.zip").delete_column("dest.plus4").commit()
-    assert lake.table.scan().to_arrow().num_rows == 1
-    assert cluster.api.run(f"SELECT id, dest.postcode AS code FROM {name}")[-1]["rows"] == [{"id": 1, "code": None}]
+    lake.append(pa.table({"id": [2], "dest": [{"zip": 502} | added]}))
+    answer = cluster.api.run(f"SELECT dest.zip AS zip FROM {name} ORDER BY id")[-1]
+    assert answer["rows"] == [{"zip": 501}, {"zip": 502}]
 
 
 @pytest.mark.parametrize("alias", [control("place"), "depot"])
