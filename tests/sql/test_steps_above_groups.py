@@ -19,7 +19,7 @@ def cluster(firstlight, tmp_path_factory):
     """Each of five depots has 400,000 parcels. Five customers have nearly all, and 800 others have one each."""
     folder, parcel = tmp_path_factory.mktemp("scans"), np.arange(ROWS)
     customer = np.where(parcel % 2500 == 0, parcel // 2500, 1000 + parcel % 5)
-    scans = pa.table({"parcel": parcel, "depot": parcel % 5, "customer": customer})
+    scans = pa.table({"parcel": parcel, "depot": parcel % 5, "customer": customer, "is_lost": parcel % 150_001 == 7})
     write(folder, "0.parquet", scans, row_group_size=20_000)
     with running_cluster(firstlight, tmp_path_factory.mktemp("nodes"), nodes=1, threads=2) as cluster:
         cluster.add_table("scans", folder, "1/16", sample_seed=1)
@@ -27,8 +27,8 @@ def cluster(firstlight, tmp_path_factory):
         yield cluster
 
 
-def stop_and_exact_rows(cluster, sql: str) -> tuple[dict, list[dict]]:
-    stop = cluster.api.run(f"{sql} {between_cuts(8)}", every="10ms", seed=1, until_error="10%")[-1]
+def stop_and_exact_rows(cluster, sql: str, **options) -> tuple[dict, list[dict]]:
+    stop = cluster.api.run(f"{sql} {between_cuts(8)}", every="10ms", seed=1, until_error="10%", **options)[-1]
     return stop, cluster.api.run(sql)[-1]["rows"]
 
 
@@ -66,3 +66,22 @@ def test_a_job_does_not_stop_on_a_condition_that_is_only_true_so_far(cluster, sq
     stop, exact = stop_and_exact_rows(cluster, sql)
     shown, right = ({(row["depot"], row.get("tier")) for row in rows} for rows in (stop["rows"], exact))
     assert shown <= right, "it stopped with rows that the exact answer lacks"
+
+
+COUNTS = "(SELECT depot, count(*) AS n FROM scans GROUP BY depot) AS counts"
+WITHOUT_LOSSES = {
+    "control": f"FROM {COUNTS} WHERE NOT EXISTS (FROM scans WHERE scans.depot = counts.depot AND is_lost)",
+    "not_in": f"FROM {COUNTS} WHERE depot NOT IN (SELECT depot FROM scans WHERE is_lost GROUP BY depot)",
+    "sum_of_sums": """SELECT depot, sum(n) AS n
+        FROM (SELECT depot, parcel % 2, count(*) AS n, count(*) FILTER (is_lost) AS lost FROM scans GROUP BY ALL)
+        GROUP BY depot HAVING sum(lost) = 0""",
+}
+
+
+@pytest.mark.parametrize("case", WITHOUT_LOSSES)
+@known_bug("estimates-second-aggregate-is-not-judged", match="rows that the exact answer lacks")
+def test_a_job_does_not_stop_on_a_rare_event_that_its_sample_lacks(cluster, case):
+    """Every depot has lost a few parcels. `small_rows` stands for a table of over 4 million rows."""
+    stop, exact = stop_and_exact_rows(cluster, WITHOUT_LOSSES[case], small_rows=1_000_000)
+    assert exact == []
+    assert stop["rows"] == [], "it stopped with rows that the exact answer lacks"
