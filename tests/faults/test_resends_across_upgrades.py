@@ -1,0 +1,18 @@
+"""A batch whose reply was lost as the old release stopped is known when it is sent to the new one."""
+
+import shutil
+
+import pytest
+
+from faults.stopped_keyed_batches import ARCHIVE, clock_after, send
+from support.bugs import control, known_bug
+from support.machines import Nodes
+
+
+@known_bug("streams-upgrade-changes-a-batchs-digest", match="the same batch got 409")
+@pytest.mark.parametrize("stream", ["altered", control("plain")])
+def test_a_batch_that_the_old_release_stored_is_a_repeat(tmp_path, stream):
+    shutil.unpack_archive(ARCHIVE, tmp_path)
+    with Nodes(tmp_path) as nodes:
+        status = send(nodes.start("a", clock_after(120)), stream)
+        assert status == 200, f"the same batch got {status}"

@@ -1,0 +1,51 @@
+"""A text table's files keep their meaning when the file that showed how to read them expires."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from support.bugs import control, known_bug
+from support.machines import Nodes
+from support.operating import LONG_AGO, copy
+from support.scans import answer
+
+
+def write(folder: Path, **files: str) -> Path:
+    folder.mkdir()
+    for name, text in files.items():
+        (file := folder / f"{name}.csv").write_text(text)
+        os.utime(file, (LONG_AGO, LONG_AGO))
+    return folder
+
+
+@known_bug("tables-expired-header-takes-a-record", match=r"the table has \[\{'kg': 4\}\]")
+@pytest.mark.parametrize(("expired", "left"), [pytest.param("a", [3, 4], id="first"), control("b", [1, 2])])
+def test_no_record_becomes_a_header(tmp_path, expired, left):
+    folder = write(tmp_path / "scans", a="depot,kg\nLeeds,1\nHull,2\n", b="York,3\nBath,4\n")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a")
+        options = {"header": "first", "schema": "depot VARCHAR, kg INTEGER", "follow_removals": True, "sample": "off"}
+        nodes.firstlight.run("table", "add", "scans", folder, cluster=api.url, **options)
+        assert answer(api, "SELECT sum(kg) AS kg FROM scans") == [{"kg": 10}]
+
+        (folder / f"{expired}.csv").unlink()
+        rows = answer(api, "SELECT kg FROM scans ORDER BY kg")
+        assert rows == [{"kg": kg} for kg in left] or "another header" in rows, f"the table has {rows}"
+
+
+@known_bug("tables-notation-is-forgotten", match=r"the amount is \[\{'eur': 1\.25\}\]")
+@pytest.mark.parametrize("expires", [True, control(False)])
+def test_a_restored_file_keeps_its_decimal_mark(tmp_path, expires):
+    folder = write(tmp_path / "charges", a="depot;eur\nLeeds;1.234,5\n", b="depot;eur\nYork;1.250\n")
+    sql = "SELECT eur FROM charges WHERE depot = 'York'"
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a")
+        nodes.firstlight.run("table", "add", "charges", folder, follow_removals=True, sample="off", cluster=api.url)
+        if expires:
+            (folder / "a.csv").unlink()
+        assert answer(api, sql) == [{"eur": 1250}]
+
+        copy(folder.rename(tmp_path / "backup"), folder)
+        rows = answer(api, sql)
+        assert rows == [{"eur": 1250}], f"the amount is {rows}"
