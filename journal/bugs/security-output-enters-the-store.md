@@ -1,0 +1,15 @@
+# If `--allow-output` is above the store, an analyst can write among the cluster's own objects
+
+- **Status:** open
+- **Class:** 4
+- **Reported as:** new
+- **Found by:** a tester of the operator's tools
+- **Tests:** `tests/programs/test_outputs_in_the_store.py::test_an_output_in_the_clusters_own_folder_is_refused`
+
+**How it showed.** With `--store data/store --allow-output data`, outputs below `cluster-ID/` were accepted. One in a stream's
+`checkpoints/0/` made a later `stream recover` fail, as if the checkpoint were damaged. Those in `samples/` and `indexes/` were
+deleted as garbage, though an output is never to be deleted.
+
+**Cause.** `AllowedOutputs::admit` keeps outputs away from the secrets, and `check_outside` from added tables. Nothing checks the store.
+
+**Tried.** Nothing yet.

@@ -1,0 +1,22 @@
+"""No job writes among the cluster's own objects, even if `--allow-output` names a folder above the store."""
+
+import pytest
+
+from support.bugs import control, known_bug
+from support.cluster import cluster_folder_in
+from support.machines import Nodes
+
+
+@known_bug("security-output-enters-the-store", match="an analyst has written into the store")
+@pytest.mark.parametrize("allowed", ["data", control("data/reports")])
+def test_an_output_in_the_clusters_own_folder_is_refused(tmp_path, allowed):
+    (store := tmp_path / "data" / "store").mkdir(parents=True)
+    with Nodes(tmp_path, store=store, allow_output=tmp_path / allowed) as nodes:
+        api = nodes.start("a")
+        token = nodes.firstlight.run("token", "create", "ana", cluster=api.url).strip()
+        target = cluster_folder_in(store) / "samples" / "mine"
+
+        analyst = nodes.firstlight.with_variables(FIRSTLIGHT_TOKEN=token)
+        done = analyst.attempt("sql", "SELECT 1", output=target, cluster=api.url)
+        assert not target.exists(), "an analyst has written into the store"
+        assert "cannot write to" in done.stderr
