@@ -13,7 +13,6 @@ import sqlalchemy
 
 import firstlight
 from support.binary import RELEASE_BUILD, Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import SMALL
 from support.sessions import cases, rows, session
@@ -85,12 +84,7 @@ UNTYPED = {
 }
 
 
-UNIT_AS_A_PARAMETER = pytest.param(
-    "date_part", marks=known_bug("clients-parameter-falls-back-to-text", match="assert '16")
-)
-
-
-@pytest.mark.parametrize("case", [UNIT_AS_A_PARAMETER if case == "date_part" else case for case in UNTYPED])
+@pytest.mark.parametrize("case", UNTYPED)
 def test_jdbcs_timestamp_keeps_its_time_of_day(cluster, db, tmp_path, case):
     (tmp_path / "hours.csv").write_text("at,n\n" + "".join(f"2026-01-01 {it:02}:00:00,{it}\n" for it in range(24)))
     db.upload_table("hours", tmp_path / "hours.csv")
@@ -125,7 +119,6 @@ def test_an_untyped_number_is_not_rounded(cluster, case):
     ],
     ids=["remove_nulls", "remove_twice", "replace_twice", "control"],
 )
-@known_bug("sql-array-remove-differs", match=r"assert \[\((None|\[1, 2, None\]|\[1, 0, 2, None\]),")
 def test_postgresqls_array_functions_answer_as_there_or_are_refused(cluster, expression, expected):
     with session(cluster) as connection, suppress(psycopg.Error):
         found = connection.execute(f"SELECT {expression} FROM (VALUES (1), (2), (2), (NULL)) AS t(x)").fetchall()
@@ -133,7 +126,6 @@ def test_postgresqls_array_functions_answer_as_there_or_are_refused(cluster, exp
 
 
 @cases("one_message")
-@known_bug("clients-set-local-is-ignored", match="2026, 3, 8")
 def test_set_local_lasts_for_the_statements_of_its_message(cluster, case):
     script = "SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT (TIMESTAMPTZ '2026-03-08 15:00:00+00')::DATE"
     with session(cluster) as connection:
@@ -159,7 +151,6 @@ def test_a_frames_values_are_kept_or_refused(db, case):
 
 
 @pytest.mark.parametrize("value", ["2026-03-09 -04", "2026-03-09 00:00:00-04"], ids=["set_date", "control"])
-@known_bug("clients-set-date-fails", match="Error parsing timestamp")
 def test_jdbcs_date_meets_an_instant(cluster, value):
     """`setDate` sends the first of these texts, with no type."""
     sql = "SELECT count(*) FROM (SELECT TIMESTAMPTZ '2026-03-09 12:00:00+00' AS at) WHERE at >= %s"

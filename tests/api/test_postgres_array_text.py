@@ -3,13 +3,9 @@
 import psycopg
 import pytest
 
-from support.bugs import known_bug
-
-FORGETS = known_bug("clients-array-escapes-are-forgotten", match="other items")
-
 
 @pytest.mark.parametrize(
-    "text", [pytest.param(r"{a\ ,\NULL}", marks=FORGETS, id="escaped"), pytest.param('{"a ","NULL"}', id="control")]
+    "text", [pytest.param(r"{a\ ,\NULL}", id="escaped"), pytest.param('{"a ","NULL"}', id="control")]
 )
 def test_a_backslash_protects_an_item_as_quotes_do(cluster, text):
     with psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token) as db:

@@ -6,13 +6,9 @@ from datetime import date
 import psycopg
 import pytest
 
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 
-STARTS_LATE = known_bug("clients-cursor-sees-later-statements", match="the cursor has other rows")
-WHEN = pytest.mark.parametrize(
-    "has_fetched", [pytest.param(False, marks=STARTS_LATE, id="declared"), pytest.param(True, id="control")]
-)
+WHEN = pytest.mark.parametrize("has_fetched", [pytest.param(False, id="declared"), pytest.param(True, id="control")])
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +55,7 @@ def test_a_cursor_keeps_the_time_zone_that_it_was_declared_in(db, has_fetched):
 
 @pytest.mark.parametrize(
     "is_binary",
-    [pytest.param(True, marks=known_bug("clients-cursor-options-are-ignored", match="format"), id="binary"), False],
+    [pytest.param(True, id="binary"), False],
 )
 def test_a_binary_cursor_gives_binary_rows_or_is_refused(db, is_binary):
     try:
@@ -70,7 +66,6 @@ def test_a_binary_cursor_gives_binary_rows_or_is_refused(db, is_binary):
     assert value == ((1234).to_bytes(4) if is_binary else b"1234"), "the value is in the other format"
 
 
-@known_bug("clients-cursor-options-are-ignored", raises=psycopg.errors.InvalidCursorName)
 def test_a_cursor_with_hold_outlives_its_transaction_or_is_refused(db):
     try:
         db.execute("DECLARE held CURSOR WITH HOLD FOR SELECT 1")

@@ -4,14 +4,13 @@ import psycopg
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.cluster import running_cluster
 from support.files import SMALL
 from support.sessions import rows, session
 
 
 @pytest.mark.parametrize(("level", "due"), [control("READ COMMITTED", 2), ("REPEATABLE READ", 1), ("SERIALIZABLE", 1)])
-@known_bug("clients-isolation-is-not-given", match=r"the second read gave \[\(2,\)\]")
 def test_a_second_read_sees_what_the_isolation_level_says(tmp_path, level, due):
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster, session(cluster) as reader:
         cluster.sql("CREATE TABLE t AS SELECT 1 AS n")

@@ -324,7 +324,7 @@ def test_what_a_session_leaves_behind_stops_counting_against_the_quota(cluster, 
 @pytest.mark.parametrize(
     "request_",
     [
-        "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY",
+        "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY",
         "BEGIN; SET TRANSACTION READ ONLY",
         "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY",
         "SET default_transaction_read_only = on",

@@ -214,7 +214,6 @@ LIKE_DUCKDB = {
 
 
 @pytest.mark.parametrize("case", LIKE_DUCKDB)
-@known_bug("sql-signed-zero-unions-and-hugeints", match=r"\[\(('inf'|123456792.0|1.0|3.0|None),\)\], where")
 def test_a_value_is_duckdbs_or_is_refused(cluster, tmp_path, case):
     rows = pa.table({"minus_zero": [-0.0], "single": pa.array([1.5], pa.float32()), "seven": [7]})
     pq.write_table(rows, tmp_path / "a.parquet")

@@ -224,34 +224,29 @@ def test_quotes_after_the_space_are_quotes(ask, separator, item):
     "start", ["date_trunc('month', v)", "date_trunc('month', v::TIMESTAMP)", "date_bin(INTERVAL '1 month', v)"]
 )
 @pytest.mark.parametrize("year", [9999, pytest.param(2200, id="control")])
-@known_bug("sql-far-dates-fail-date-trunc", match="Cannot cast Date32|out of range")
 def test_an_open_end_has_a_month(ask, year, start):
     answer = ask(f"SELECT {start}::DATE FROM t ORDER BY id", column("2026-03-15", f"{year}-12-31"))
     check(answer, ["2026-03-01", f"{year}-12-01"])
 
 
 @pytest.mark.parametrize("pieces", ['"2"', pytest.param("2", id="control")])
-@known_bug("sql-errors-omit-the-type", match="takes one number")
 def test_a_sum_of_text_says_that_it_is_text(ask, pieces):
     check(ask("SELECT sum(pieces) FROM t", f'{{"pieces": {pieces}}}\n', "t.jsonl"), ["2"], or_says="VARCHAR|text")
 
 
 @pytest.mark.parametrize("records", ["", pytest.param("A,2\n", id="control")])
-@known_bug("sql-errors-omit-the-type", match="takes one number")
 def test_a_sum_of_a_file_with_only_a_header_says_so(ask, records):
     answer = ask("SELECT depot, sum(pieces) FROM t GROUP BY depot", "depot,pieces\n" + records)
     check(answer, ["A,2"] if records else [], or_says="VARCHAR|text|no records")
 
 
 @pytest.mark.parametrize("kind", ["", pytest.param("TIMESTAMP", id="control")])
-@known_bug("sql-errors-omit-the-type", match="failed to match any signature")
 def test_a_series_takes_bare_text_as_its_stop(ask, kind):
     sql = f"SELECT count(*) FROM generate_series(TIMESTAMP '2026-01-01 06:00', {kind} '2026-01-03', INTERVAL 1 DAY)"
     check(ask(sql), ["2"])
 
 
 @pytest.mark.parametrize("value", ["{'at': v}", "map([1], [v])", pytest.param("[v]", id="control")])
-@known_bug("clients-nested-local-times-are-marked-utc", match="05:15:00Z")
 def test_a_nested_local_time_in_csv_is_not_called_utc(ask, value):
     (row,), _ = ask(f"SELECT {value} FROM t", column("2026-01-01 05:15:00"), **TOKYO)
     assert re.search("05:15:00[^Z]", row), row

@@ -8,7 +8,6 @@ import pytest
 
 from support.api import RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.compare import Result
 
@@ -229,7 +228,6 @@ def coded(both):
     ],
     ids=["pattern", "like", "with", "try_cast", "division"],
 )
-@known_bug("sql-guard-is-tested-last", match="Cannot cast string 'n/a'|Divide by zero")
 def test_a_guard_is_tested_first(coded, sql):
     coded.check(sql)
 
@@ -252,12 +250,10 @@ def sampled(both):
     return both
 
 
-@known_bug("sql-sample-changes-ties", match=r"assert \[\{'batch'")
 def test_a_sample_changes_no_exact_answer(sampled):
     assert sampled.rows(TIED.format("by_id")) == sampled.rows(TIED.format("unsampled"))
 
 
-@known_bug("sql-sample-changes-ties", match=r"assert \[\{'batch'")
 def test_a_blocking_run_gives_the_same_answer(sampled):
     assert sampled.rows(TIED.format("by_id")) == sampled.rows(TIED.format("by_id"), blocking=True)
 
@@ -288,7 +284,6 @@ IN_ORDER = "SELECT {} AS v UNION ALL SELECT id FROM scans WHERE id IN (2, 10) OR
     ],
     ids=["catalog", "union", "sqrt"],
 )
-@known_bug("sql-parameters-and-rare-forms-differ", match=r"assert \[(2|False|'10', '2', '3')\] ==")
 def test_on_the_postgres_port(postgres, sql, parameters, expected):
     assert postgres(sql, *parameters) == expected
 
@@ -309,7 +304,6 @@ def test_control_with_literals(postgres):
     ["SELECT band, band < 3 BETWEEN false AND true AS v FROM bands", "SELECT 1 AS v FROM bands GROUP BY ALL"],
     ids=["between", "all"],
 )
-@known_bug("sql-parameters-and-rare-forms-differ", match=r"'v': True\} was not expected|1 rows, where 10")
 def test_gives_duckdbs_rows_or_is_refused(both, sql):
     with suppress(RefusedError):
         both.check(sql)

@@ -11,7 +11,6 @@ import pyarrow as pa
 import pytest
 
 import firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import (
     FIRSTLIGHT,
@@ -80,25 +79,7 @@ def test_a_name_that_a_table_has_in_two_cases_reads_its_own_column_or_is_refused
     assert_right(table, 'SELECT id, "ID:1" FROM t', [(1, 7)])
 
 
-@pytest.mark.parametrize(
-    "stored",
-    [
-        pytest.param(
-            pa.time64("ns"),
-            marks=known_bug(
-                "sql-times-of-two-units-refused", raises=AssertionError, match="Cannot infer common argument type"
-            ),
-        ),
-        pytest.param(
-            pa.time32("ms"),
-            marks=known_bug(
-                "sql-times-of-two-units-refused", raises=AssertionError, match="Cannot infer common argument type"
-            ),
-        ),
-        pa.time64("us"),
-    ],
-    ids=str,
-)
+@pytest.mark.parametrize("stored", [pa.time64("ns"), pa.time32("ms"), pa.time64("us")], ids=str)
 def test_a_time_of_day_in_any_unit_meets_a_time(tmp_path, stored):
     table = folder_of(tmp_path, {"a.parquet": parquet({"opens": pa.array([time(9), time(18)], stored)})})
     assert_right(table, "SELECT count(*) FROM t WHERE opens > TIME '12:00:00'", [(1,)])

@@ -51,6 +51,12 @@ def test_clashing_names_and_windows_over_groups_agree_with_duckdb(form, cluster_
     assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, 0, QUERIES, write_query=partial(expand, name=form))))
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_repeated_plans_and_guarded_casts_agree_with_duckdb(seed, cluster_on, tmp_path):
+    reused = partial(expand, name="reused")
+    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, write_query=reused)))
+
+
 @pytest.mark.parametrize("memory", [column_cache.ROOMY, column_cache.CRAMPED], ids=["roomy", "cramped"])
 # With an even seed, the largest table is in Parquet.
 @pytest.mark.parametrize(("seed", "nested"), [(8, False), (10, False), (12, True)])

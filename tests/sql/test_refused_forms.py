@@ -13,8 +13,8 @@ def refused(sql: str, refusal: str, entry: str = "sql-rare-forms-refused"):
 
 @cases(
     small_position=refused("SELECT substr(s, k::SMALLINT) FROM t", "'substr' requires Int64"),
-    negated_length=refused("SELECT -array_length([k]) FROM t", "only supports signed numeric"),
-    length_as_index=refused("SELECT [k, x][array_length([k, x])] FROM t", "a call to 'array_element'"),
+    negated_length="SELECT -array_length([k]) FROM t",
+    length_as_index="SELECT [k, x][array_length([k, x])] FROM t",
     column_as_default=refused("SELECT id, lag(k, 1, x) OVER (ORDER BY id) FROM t", "only support Literal types"),
     column_as_place=refused("SELECT id, nth_value(x, k) OVER (ORDER BY id) FROM t", "second argument of nth_value"),
     plain_qualify=refused(

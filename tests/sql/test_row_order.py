@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.judge import cases
 from support.seeded_jobs import write
@@ -178,10 +177,7 @@ def test_pages_of_a_sorted_join_neither_repeat_a_row_nor_miss_one(judge, join):
 
 @cases(
     control="SELECT id, unnest([k, x]) item FROM t ORDER BY id",
-    hidden=pytest.param(
-        "SELECT unnest([k, x]) item FROM t ORDER BY id",
-        marks=known_bug("sql-hidden-sort-key-of-unnest", raises=AssertionError, match="No field named"),
-    ),
+    hidden="SELECT unnest([k, x]) item FROM t ORDER BY id",
 )
 def test_unnested_rows_are_sorted_by_any_column(judge, sql):
     judge.check(sql)

@@ -78,8 +78,8 @@ pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
 pub use self::language::{
-    Description, KEY_COLUMN, Tables, WINDOWED, WindowCall, check_inlining, costly_calls, may_read_the_clock,
-    type_limiter, walk, with_views,
+    Description, KEY_COLUMN, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, check_inlining, costly_calls,
+    may_read_the_clock, round_casts_to_integers, type_limiter, walk, with_views,
 };
 use self::language::{Environment, Query, Syntax};
 use self::operators::ScanPath;

@@ -27,9 +27,10 @@ def main() -> int:
     writer = {"dest": "write_query", "action": "store_const"}
     parser.add_argument("--joins", const=joins.query, help="try the planner, with joins of many tables", **writer)
     parser.add_argument("--windows", const=windows.query, help="try window functions and their frames", **writer)
-    clashes, groups = (partial(expand, name=name) for name in ("clashing", "over groups"))
+    clashes, groups, reused = (partial(expand, name=name) for name in ("clashing", "over groups", "reused"))
     parser.add_argument("--clashes", const=clashes, help="try the binder, with names that look alike", **writer)
     parser.add_argument("--groups", const=groups, help="try windows and grouping sets over groups", **writer)
+    parser.add_argument("--reused", const=reused, help="try repeated WITH queries, guards and months", **writer)
     parser.add_argument("--cached", action="store_true", help="give the nodes enough memory for a cache of columns")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)

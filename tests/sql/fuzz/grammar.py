@@ -9,6 +9,7 @@ from random import Random
 
 from sql.fuzz.nesting import NESTING
 from sql.fuzz.planning import PLANNING
+from sql.fuzz.reuse import REUSE
 from sql.fuzz.rewritten import REWRITTEN
 from sql.fuzz.skipping import SKIPPING
 from sql.fuzz.unions import UNIONS
@@ -219,7 +220,7 @@ QUERIES = {
 
 
 def _rules() -> dict[str, list[str]]:
-    texts = WORDS | AGGREGATES | QUERIES | NESTING | PLANNING | UNIONS | REWRITTEN | SKIPPING | EXPRESSIONS
+    texts = WORDS | AGGREGATES | QUERIES | NESTING | PLANNING | UNIONS | REWRITTEN | SKIPPING | REUSE | EXPRESSIONS
     rules = {name: forms(text) for name, text in texts.items()}
     for name, (columns, constants) in LEAVES.items():
         rules[f"{name} column"], rules[f"{name} constant"] = forms(columns), forms(constants)

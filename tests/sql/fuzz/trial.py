@@ -51,7 +51,7 @@ class ValueOracle(Oracle):
         self.db.execute("PRAGMA disable_optimizer")
 
     def compute(self, sql: str) -> Result:
-        result = super().compute(sql)
+        result = super().compute(sql.replace("CAST(/* guarded */", "TRY_CAST("))
         types = {name: "HUGEINT" if EXACT_NUMBER.match(it) else it for name, it in result.types.items()}
         return Result(types, result.rows, ROUNDING_AT_ZERO)
 

@@ -10,7 +10,7 @@ use firstlight_model::api::{self, Column, Started};
 use serde_json::value::RawValue;
 
 use super::table::Cell;
-use super::{counted, escaped, figures};
+use super::{counted, escaped, figures, local_times};
 
 /// One answer. Rows are parsed lazily, because a terminal shows only a few of an estimate's thousands.
 pub struct ParsedAnswer {
@@ -29,15 +29,15 @@ pub enum JsonValue {
 
 type Fields<'a> = HashMap<String, &'a RawValue>;
 
-/// The type of a `TIMESTAMP` in a query that has a time zone. The `Z` that JSON gives it would state another instant.
-const LOCAL_TIME: &str = "TIMESTAMP WITHOUT TIME ZONE";
+/// Precedes a type that may hold a `TIMESTAMP`, in a query that has a time zone.
+const IN_A_ZONE: &str = "LOCAL ";
 
 /// The columns that a `started` event names.
 pub fn columns(started: &Line) -> Result<Vec<Column>> {
     let Started { mut columns, time_zone, .. } = serde_json::from_str(started.json())?;
     for Column { sql_type, .. } in &mut columns {
-        if time_zone.is_some() && sql_type.trim_end_matches("[]") == "TIMESTAMP" {
-            *sql_type = sql_type.replace("TIMESTAMP", LOCAL_TIME);
+        if time_zone.is_some() && sql_type.contains("TIMESTAMP") {
+            sql_type.insert_str(0, IN_A_ZONE);
         }
     }
     Ok(columns)
@@ -149,7 +149,10 @@ impl ParsedAnswer {
 impl JsonValue {
     fn parse(json: Option<&RawValue>, column: &Column) -> Result<JsonValue> {
         let json = json.map_or("null", RawValue::get);
-        let json = if column.sql_type.starts_with(LOCAL_TIME) { &json.replace('Z', "") } else { json };
+        let json = match column.sql_type.strip_prefix(IN_A_ZONE) {
+            Some(sql_type) => &local_times::unmarked(json, sql_type)?,
+            None => json,
+        };
         Ok(match json.as_bytes().first() {
             Some(b'n') => JsonValue::Null,
             Some(b'-' | b'0'..=b'9') => JsonValue::Number(json.into()),

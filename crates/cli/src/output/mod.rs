@@ -8,6 +8,7 @@ mod eta;
 mod figures;
 mod layout_advice;
 mod live;
+mod local_times;
 mod piped;
 mod screen;
 mod table;

@@ -3,6 +3,7 @@
 use sqlparser::tokenizer::Token;
 
 use super::error::{Error, Result, code};
+use super::supported_settings;
 
 /// The words that may follow `BEGIN`.
 const TRANSACTION_MODE_WORDS: [&str; 14] = [
@@ -64,6 +65,11 @@ impl Command {
         let one_or_all = |name: &str| (name != "all").then(|| name.to_owned());
         let mode = words.windows(2).rfind(|pair| matches!(pair, ["read", "only" | "write"]));
         let is_read_only = mode.map(|pair| pair[1] == "only");
+        if let ["begin" | "start", ..] | ["set", "transaction" | "session" | "local", ..] = words[..] {
+            for level in words.windows(3).filter(|it| it[..2] == ["isolation", "level"] && it[2] != "read") {
+                supported_settings::check("transaction_isolation", &level[2].replace("repeatable", "repeatable read"))?;
+            }
+        }
         Ok(Some(match words[..] {
             ["begin", ref modes @ ..] | ["start", "transaction", ref modes @ ..]
                 if let Some(stray) = modes.iter().find(|word| !TRANSACTION_MODE_WORDS.contains(word)) =>

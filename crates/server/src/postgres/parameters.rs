@@ -76,6 +76,13 @@ fn scalar(text: &str, pg_type: Type) -> Option<String> {
             let moment = moment.or_else(midnight).filter(|(_, rest)| has_full_year(word) && is_offset(rest));
             moment.map_or_else(|| word.to_owned(), |(moment, _)| moment.to_string())
         }
+        // JDBC's `setDate` sends an offset with no clock before it.
+        Scalar::Timestamptz => match NaiveDate::parse_and_remainder(word, "%Y-%m-%d") {
+            Ok((date, offset)) if has_full_year(word) && is_offset(offset) => {
+                format!("{date} 00:00:00{}", offset.trim())
+            }
+            _ => word.to_owned(),
+        },
         Scalar::Interval => Interval::parse(word).map_or_else(
             // A last number with no unit is seconds, where the cast would take it for months.
             || {
@@ -142,13 +149,18 @@ fn list(items: Vec<Option<String>>, item: Type) -> Option<String> {
 
 /// Parses a one-dimensional array in text format, such as `{a,"b c",NULL}`.
 fn items_of_text(bytes: &[u8]) -> Option<Vec<Option<String>>> {
-    let inside = str::from_utf8(bytes).ok()?.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
+    let inside = str::from_utf8(bytes).ok()?.trim().strip_prefix('{')?.strip_suffix('}')?.trim_ascii_start();
     let (mut items, mut letters) = (Vec::new(), inside.chars().peekable());
     while letters.peek().is_some() {
         let (mut item, mut is_open, mut was_quoted) = (String::new(), false, false);
+        // An escaped space is not trimmed.
+        let mut escaped_bytes = 0;
         while let Some(letter) = letters.next() {
             match letter {
-                '\\' => item.push(letters.next()?),
+                '\\' => {
+                    item.push(letters.next()?);
+                    escaped_bytes = item.len();
+                }
                 '"' => {
                     is_open = !is_open;
                     was_quoted = true;
@@ -156,12 +168,18 @@ fn items_of_text(bytes: &[u8]) -> Option<Vec<Option<String>>> {
                 _ if is_open => item.push(letter),
                 ',' => break,
                 '{' | '}' => return None,
-                _ if letter.is_whitespace() && (was_quoted || item.is_empty()) => {}
+                _ if letter.is_ascii_whitespace() && (was_quoted || item.is_empty()) => {}
                 _ => item.push(letter),
             }
         }
-        let bare = || Some(item.trim_end().to_owned()).filter(|item| !item.eq_ignore_ascii_case("NULL"));
-        items.push(if was_quoted { Some(item) } else { bare() });
+        if is_open {
+            return None;
+        }
+        if !was_quoted {
+            item.truncate(item.trim_ascii_end().len().max(escaped_bytes));
+        }
+        let is_null = !was_quoted && escaped_bytes == 0 && item.eq_ignore_ascii_case("NULL");
+        items.push((!is_null).then_some(item));
     }
     Some(items)
 }

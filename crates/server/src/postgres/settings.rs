@@ -1,4 +1,4 @@
-//! A session's settings, and its transaction. Nothing can be written, so a transaction only scopes settings.
+//! A session's settings, and its transaction.
 //!
 //! Invariant: a setting lasts exactly as long as it would in PostgreSQL. An `until_error` that outlived its `SET LOCAL`
 //! would give estimates to the next user of a pooled connection.
@@ -136,8 +136,8 @@ impl SessionSettings {
         [&self.initial, &self.current.session, &self.current.local].into_iter().flat_map(Clone::clone).collect()
     }
 
-    /// Sets a setting, or resets it if `asked` is `None`. Returns a warning for a `SET LOCAL` outside a transaction.
-    pub(crate) fn set(&mut self, name: &str, asked: Option<&str>, is_local: bool) -> Result<Option<Error>> {
+    /// Sets a setting, or resets it if `asked` is `None`.
+    pub(crate) fn set(&mut self, name: &str, asked: Option<&str>, is_local: bool) -> Result<()> {
         let value = asked.or(self.initial.get(name).map(String::as_str)).unwrap_or_default().to_owned();
         let invalid = |why| Error::new(code::INVALID_PARAMETER_VALUE, format!("cannot set {name}: {why}"));
         match name {
@@ -158,7 +158,7 @@ impl SessionSettings {
         };
         // The check above lets these be set only to what they already are, so there is nothing to store.
         if REPORTED.iter().any(|(fixed, _)| fixed.eq_ignore_ascii_case(name)) {
-            return Ok(None);
+            return Ok(());
         }
         let held: usize = self.all().iter().map(|(name, value)| name.len() + value.len()).sum();
         if held + name.len() + value.len() > SETTINGS_BYTES_MAX {
@@ -167,22 +167,15 @@ impl SessionSettings {
                 "this session has too many settings; RESET ALL",
             ));
         }
-        match (is_local, self.transaction_state()) {
-            (true, TransactionState::Idle) => {
-                return Ok(Some(Error::new(code::WARNING, "SET LOCAL needs a transaction")));
-            }
-            (true, _) => self.current.local.insert(name.to_owned(), value),
-            (false, _) => {
-                self.current.local.remove(name);
-                self.current.session.insert(name.to_owned(), value)
-            }
-        };
-        Ok(None)
+        self.current.local.remove(name);
+        let layer = if is_local { &mut self.current.local } else { &mut self.current.session };
+        layer.insert(name.to_owned(), value);
+        Ok(())
     }
 
     /// `RESET ALL`. A read-only transaction stays so.
     pub(crate) fn reset_all(&mut self) {
-        let stays_read_only = self.transaction_state() != TransactionState::Idle && self.is_read_only();
+        let stays_read_only = self.is_read_only();
         self.current = Overrides { edit_count: self.current.edit_count, ..Overrides::default() };
         self.set_read_only(stays_read_only.then_some(true));
     }
@@ -196,7 +189,10 @@ impl SessionSettings {
     /// Whether the session has asked that its statements change nothing.
     pub(crate) fn is_read_only(&self) -> bool {
         let is_on = |name| self.get(name).is_ok_and(|value| supported_settings::switch(value) == Some(true));
-        is_on(READ_ONLY) || !self.current.local.contains_key(READ_ONLY) && is_on(DEFAULT_READ_ONLY)
+        // A transaction that began read-only stays so, whatever it does to the default.
+        let first_default = self.committed.session.get(DEFAULT_READ_ONLY).or(self.initial.get(DEFAULT_READ_ONLY));
+        let began_so = first_default.is_some_and(|value| supported_settings::switch(value) == Some(true));
+        is_on(READ_ONLY) || !self.current.local.contains_key(READ_ONLY) && (began_so || is_on(DEFAULT_READ_ONLY))
     }
 
     /// How many of the transaction's edits to the catalog stand.

@@ -154,6 +154,7 @@ impl Statement {
                 if words.get(before + 1).is_some_and(|verb| is_change(verb)) {
                     return Err(Error::new(code::SYNTAX_ERROR, "Syntax error: a cursor is for a query"));
                 }
+                refuse_cursor_options(words.get(2..before).unwrap_or_default())?;
                 (StatementKind::Declare(word_of(name), Box::new(query)), before + 1)
             }
             (None, [verb, rest @ ..]) if is_change(verb) => {
@@ -311,6 +312,16 @@ impl Bound {
         };
         located().unwrap_or(error)
     }
+}
+
+/// Refuses the options between a cursor's name and its `FOR` that would not be honoured.
+fn refuse_cursor_options(options: &[&Token]) -> Result<()> {
+    let why = match options.iter().find(|word| is_word(word, "binary") || is_word(word, "with")) {
+        Some(word) if is_word(word, "binary") => "a BINARY cursor; ask the driver for binary results of each FETCH",
+        Some(_) => "a cursor WITH HOLD; leave that out, and fetch its rows before its transaction ends",
+        None => return Ok(()),
+    };
+    Err(Error::new(code::FEATURE_NOT_SUPPORTED, format!("Not supported: {why}")))
 }
 
 /// The tokens other than whitespace and comments, and the index of each among the lexemes.

@@ -9,12 +9,12 @@ use super::error::{Error, Result, code};
 
 /// Settings that cannot change an answer: they tune PostgreSQL's own planner, executor, log or locks. A name that ends
 /// in `_` is a prefix.
-const HARMLESS: [&str; 23] = [
+const HARMLESS: [&str; 22] = [
     "application_name",
     "check_function_bodies",
     "client_min_messages",
     "cursor_tuple_fraction",
-    "default_transaction_",
+    "default_transaction_deferrable",
     "effective_cache_size",
     "enable_",
     "escape_string_warning",
@@ -31,7 +31,6 @@ const HARMLESS: [&str; 23] = [
     "row_security",
     "synchronous_commit",
     "tcp_",
-    "transaction_isolation",
     "work_mem",
 ];
 
@@ -47,6 +46,10 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
         // With SQL_ASCII, PostgreSQL converts nothing either.
         "client_encoding" => (["utf8", "unicode", "sqlascii"].contains(&&*asked.replace(['-', '_', '\''], "")), "UTF8"),
         "datestyle" => (words.all(|word| ["iso", "mdy", "us"].contains(&word)), "ISO, MDY"),
+        // In PostgreSQL too, these two are the same level.
+        "transaction_isolation" | "default_transaction_isolation" => {
+            (["read committed", "read uncommitted"].contains(&asked), "read committed")
+        }
         "intervalstyle" => (asked == "postgres", "postgres"),
         "bytea_output" => (asked == "hex", "hex"),
         // Below 1, PostgreSQL rounds the floats that it sends.

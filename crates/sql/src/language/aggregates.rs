@@ -11,6 +11,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Expr, LogicalPlan, Signature, Volatility};
+use firstlight_storage::tables::sql_type_name;
 
 use super::casts::HUGEINT;
 use super::common_type::literal_type;
@@ -99,7 +100,10 @@ impl AggregateUDFImpl for Declared {
             ("sum" | "avg", [Boolean | Null]) => vec![Int8],
             ("sum" | "avg", [value]) if value.is_floating() => vec![Float64],
             ("sum" | "avg", [value]) if value.is_numeric() || matches!(value, Duration(_)) => vec![value.clone()],
-            ("sum" | "avg", _) => return plan_err!("{}() takes one number or length of time", self.name),
+            ("sum" | "avg", _) => {
+                let given = Vec::from_iter(arguments.iter().map(sql_type_name)).join(", ");
+                return plan_err!("{0}() takes one number or length of time, and this is {0}({given})", self.name);
+            }
             // An integer's percentile has a fraction, which a decimal with no places would drop.
             ("median", [value]) if is_hugeint(value) => vec![Float64],
             ("percentile_cont", [value, at]) if is_hugeint(value) && at.is_numeric() => vec![Float64, Float64],

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Float64Type, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
@@ -27,7 +27,7 @@ use super::nanoseconds::{self, has_nanoseconds};
 use super::times::keep_months;
 use super::{builtins, casts, correlation, division, intervals, nested, set_operations, untyped_text};
 use crate::semantics::floats::has_floats;
-use crate::semantics::rewrite::rewrite_expressions;
+use crate::semantics::rewrite::{rewrite_expressions, rewrite_plan};
 
 /// The functions that take only doubles. DataFusion would compute them for a `FLOAT` in single precision.
 const OF_DOUBLES: [&str; 24] = [
@@ -118,12 +118,13 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     };
     // Brings operands that are compared or combined to a common type, where DuckDB's differs from DataFusion's.
     let unify = |peers: Vec<&mut Expr>| {
-        if peers.iter().any(|peer| is(peer, has_floats)) {
-            let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
+        let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
+        if types.iter().any(has_floats) {
             peers.into_iter().zip(&types).for_each(|(peer, own)| promote_to_float(peer, own, &types));
-        } else if peers.iter().any(|peer| is(peer, |found| matches!(found, DataType::Decimal256(..)))) {
-            let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
+        } else if types.iter().any(|own| matches!(own, DataType::Decimal256(..))) {
             peers.into_iter().zip(&types).for_each(|(peer, own)| widen_decimal(peer, own, &types));
+        } else if let Some(finest) = common_type::finest_time_of_day(&types) {
+            peers.into_iter().for_each(|peer| *peer = cast(std::mem::take(peer), finest.clone()));
         } else if peers.iter().any(|peer| is(peer, is_duration)) && peers.iter().any(|peer| is(peer, is_interval)) {
             peers.into_iter().for_each(to_duration);
         } else if let Some(time) = peers.iter().filter_map(|peer| peer.get_type(schema).ok()).find(is_timestamp) {
@@ -255,15 +256,10 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             call.args.iter_mut().filter(|argument| is(argument, DataType::is_numeric)).for_each(to_float);
         }
         Expr::ScalarFunction(call) => unify(call.args.iter_mut().collect()),
-        // Casts to integers round rather than truncate: floats to even, and decimals away from zero.
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
             if field.data_type().is_integer() =>
         {
-            if is(value, DataType::is_floating) {
-                **value = ROUND_TO_EVEN.call(vec![std::mem::take(value)]);
-            } else if is(value, DataType::is_decimal) {
-                **value = round(vec![std::mem::take(value)]);
-            }
+            round_to_whole(value, schema);
         }
         Expr::Cast(Cast { expr: text, field }) | Expr::TryCast(TryCast { expr: text, field })
             if is_interval(field.data_type()) && is(text, DataType::is_string) =>
@@ -273,6 +269,31 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ => {}
     }
     Ok(expr)
+}
+
+/// Casts to integers round rather than truncate: floats to even, and decimals away from zero.
+fn round_to_whole(value: &mut Expr, schema: &DFSchema) {
+    match value.get_type(schema) {
+        Ok(own) if own.is_floating() => *value = ROUND_TO_EVEN.call(vec![std::mem::take(value)]),
+        Ok(own) if own.is_decimal() => *value = round(vec![std::mem::take(value)]),
+        _ => {}
+    }
+}
+
+/// Makes the casts to integers round, in a plan that DataFusion made and will run by itself.
+pub fn round_casts_to_integers(plan: LogicalPlan) -> Result<LogicalPlan> {
+    rewrite_plan(plan, |mut expr, schema| {
+        if let Expr::Cast(Cast { expr: value, field }) = &mut expr
+            && field.data_type().is_integer()
+        {
+            match **value {
+                // There a constant such as `2.5` is a float, though it stands for a decimal.
+                Expr::Literal(ScalarValue::Float64(_), _) => **value = round(vec![std::mem::take(value)]),
+                _ => round_to_whole(value, schema),
+            }
+        }
+        Ok(expr)
+    })
 }
 
 fn is_interval(data_type: &DataType) -> bool {

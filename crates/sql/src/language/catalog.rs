@@ -18,8 +18,8 @@ use super::continued::ContinuedTable;
 use super::hidden_columns::is_hidden;
 use super::{
     aggregates, arithmetic, builtins, casts, early_types, formats, forms, generators, group_by_all, instants,
-    interval_product, long_decimals, macros, match_count, members, numeric, parsed_times, plan_limits, times,
-    untyped_text,
+    interval_product, long_decimals, macros, match_count, members, numeric, overloads, parsed_times, plan_limits,
+    times, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable, Tables};
@@ -89,6 +89,7 @@ pub(super) struct Catalog {
     continued: BTreeMap<String, Arc<ContinuedTable>>,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
     expr_planners: Vec<Arc<dyn ExprPlanner>>,
+    edition: SqlEdition,
 }
 
 impl Catalog {
@@ -124,9 +125,10 @@ impl Catalog {
         let mut expr_planners = FUNCTIONS.planners.clone();
         if edition >= SqlEdition::Third {
             expr_planners.insert(0, Arc::new(parsed_times::ParsedInstants));
+            expr_planners.insert(0, Arc::new(overloads::Overloads));
         }
         let relation_planners = [early_types::around(plan_limits::type_limiter())];
-        Ok(Catalog { sources, continued, relation_planners, expr_planners })
+        Ok(Catalog { sources, continued, relation_planners, expr_planners, edition })
     }
 
     pub(super) fn names(&self) -> Vec<String> {
@@ -205,7 +207,7 @@ impl ContextProvider for Catalog {
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
-        Some(Arc::new(DuckDbTypes))
+        Some(Arc::new(DuckDbTypes(self.edition)))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
@@ -251,7 +253,7 @@ impl ContextProvider for Catalog {
 
 /// The type names to which DuckDB gives another meaning than DataFusion does.
 #[derive(Debug)]
-struct DuckDbTypes;
+struct DuckDbTypes(SqlEdition);
 
 impl TypePlanner for DuckDbTypes {
     fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
@@ -287,6 +289,9 @@ impl TypePlanner for DuckDbTypes {
                 return Ok(Some(long_decimals::written_type()));
             }
             ast::DataType::HugeInt => casts::HUGEINT,
+            ast::DataType::Array(_) if self.0 >= SqlEdition::Third => {
+                return Ok(long_decimals::list_of_hugeints(sql_type));
+            }
             _ => return Ok(None),
         };
         Ok(Some(Arc::new(Field::new("", data_type, true))))

@@ -61,6 +61,7 @@ fn sum_of_terms(terms: &str) -> Option<String> {
     let (terms @ [_, ..], []) = words.as_chunks::<2>() else { return None };
     let mut sum = IntervalMonthDayNano::ZERO;
     for [amount, unit] in terms {
+        let amount = amount.strip_suffix('.').filter(|whole| !whole.contains('.')).unwrap_or(amount);
         let term = match unit.to_lowercase().as_str() {
             "quarter" | "quarters" => format!("{} months", times(amount, 3)?),
             "mil" | "mils" | "millennium" | "millenniums" | "millennia" | "millenium" => {
@@ -93,6 +94,7 @@ fn with_units(text: &str) -> Result<Cow<'_, str>, ArrowError> {
     if last.eq_ignore_ascii_case("ago") && before.trim_end().ends_with(char::is_alphabetic) {
         return Ok(Vec::from_iter(before.split_whitespace().map(negated)).join(" ").into());
     }
+    let last = last.strip_suffix(['Z', 'z']).filter(|clock| clock.contains(':')).unwrap_or(last);
     let (sign, amount) = last.split_at(usize::from(last.starts_with('-')));
     if !amount.bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte)) {
         return Ok(text.into());

@@ -3,6 +3,7 @@
 //! Left to itself, DataFusion turns a float into a decimal when the two meet, which loses small values and fails on NaN
 //! and on large ones. And it turns a number into text when it meets a string literal, and then ranks it as text.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, TimeUnit};
@@ -144,9 +145,20 @@ fn promote(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
         Some(time) if own.is_string() || *own == DataType::Date32 => {
             *expr = cast(std::mem::take(expr), literal_type(time));
         }
+        _ if let Some(finest) = finest_time_of_day(peers) => *expr = cast(std::mem::take(expr), finest),
         _ if peers.iter().all(DataType::is_decimal) => widen_decimal(expr, own, peers),
         _ => promote_to_float(expr, own, peers),
     }
+}
+
+/// The type that holds all of these, if they are times of day in several units, perhaps beside text and NULLs.
+pub(super) fn finest_time_of_day(types: &[DataType]) -> Option<DataType> {
+    let times = types.iter().filter(|own| !own.is_null() && !own.is_string()).map(|own| match own {
+        DataType::Time32(unit) | DataType::Time64(unit) => Some((unit, own)),
+        _ => None,
+    });
+    let times = times.collect::<Option<BTreeSet<_>>>().filter(|times| times.len() > 1)?;
+    times.last().map(|&(_, finest)| finest.clone())
 }
 
 /// Gives each string literal among the alternatives for one result the type of the others, if those are numbers, times

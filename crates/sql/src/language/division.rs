@@ -16,7 +16,7 @@ use super::common_type::need_hugeint;
 use super::kernel::{kernel, stand_in};
 
 /// A query cannot name this function, since its names are in lower case.
-const UNSETTLED: &str = "INTEGER_DIVISION";
+pub(super) const UNSETTLED: &str = "INTEGER_DIVISION";
 
 /// Plans `left // right`, whose operands are numbers.
 pub(super) fn plan(left: Expr, right: Expr, schema: &DFSchema) -> Result<Expr> {

@@ -12,6 +12,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Projection, ScalarUDF, lit};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Statement, Value};
+use firstlight_model::SqlEdition;
 
 use super::kernel::stand_in;
 use super::{selects, snippets};
@@ -34,10 +35,13 @@ pub(super) fn mark(statement: &mut Statement) -> crate::error::Result<()> {
     Ok(())
 }
 
-pub(super) fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(super) fn resolve(plan: LogicalPlan, edition: SqlEdition) -> Result<LogicalPlan> {
     let resolved = plan.transform_up_with_subqueries(|node| match &node {
         LogicalPlan::Filter(Filter { predicate: Expr::ScalarFunction(call), input, .. }) if call.name() == MARK => {
             let groups = match &**input {
+                LogicalPlan::Aggregate(it) if it.aggr_expr.is_empty() && edition < SqlEdition::Third => {
+                    (**input).clone()
+                }
                 LogicalPlan::Aggregate(aggregate) if is_total(aggregate)? => as_total(aggregate)?,
                 other => other.clone(),
             };
@@ -52,7 +56,7 @@ pub(super) fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 fn is_total(node: &Aggregate) -> Result<bool> {
-    if node.aggr_expr.is_empty() || node.group_expr.iter().any(Expr::any_column_refs) {
+    if node.group_expr.iter().any(Expr::any_column_refs) {
         return Ok(false);
     }
     let is_own =
@@ -70,13 +74,16 @@ fn is_total(node: &Aggregate) -> Result<bool> {
     Ok(!is_correlated)
 }
 
-/// The same columns, from an aggregate with no keys. Those are computed above it.
+/// The same columns, from an aggregate with no keys. Those are computed above it. With no aggregate either, nothing is grouped.
 fn as_total(node: &Aggregate) -> Result<LogicalPlan> {
-    let total = Aggregate::try_new(node.input.clone(), Vec::new(), node.aggr_expr.clone())?;
+    let total = match node.aggr_expr.clone() {
+        none if none.is_empty() => node.input.clone(),
+        calls => Arc::new(LogicalPlan::Aggregate(Aggregate::try_new(node.input.clone(), Vec::new(), calls)?)),
+    };
     let columns =
         node.schema.columns().into_iter().enumerate().map(|(place, column)| match node.group_expr.get(place) {
             Some(key) => key.clone().unalias().alias_qualified(column.relation, column.name),
             None => Expr::Column(column),
         });
-    Projection::try_new(columns.collect(), Arc::new(LogicalPlan::Aggregate(total))).map(LogicalPlan::Projection)
+    Projection::try_new(columns.collect(), total).map(LogicalPlan::Projection)
 }

@@ -1,4 +1,4 @@
-//! Tells a `DECIMAL(38,0)` from a `HUGEINT`, which is the same Arrow type, in the argument of a percentile.
+//! Tells a `DECIMAL(38,0)` from a `HUGEINT`, which is the same Arrow type, in the argument of a percentile or of `//`.
 //!
 //! The median of integers is a double, and keeps its half. That of decimals is a decimal, and keeps all its digits. A value
 //! is a decimal if it stems from one: a table's column, a cast to `DECIMAL` or a constant with a fraction.
@@ -10,19 +10,52 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, WindowFunctionDefinition};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, WindowFunctionDefinition, cast};
+use datafusion::sql::sqlparser::ast;
 
 use super::aggregates::percentile_of_decimals;
 use super::casts::HUGEINT;
 use super::common_type::leaf_of;
+use super::division;
 use super::provenance::{Source, in_inputs, sources};
 use crate::semantics::rewrite::rewrite_expressions;
 
 const WRITTEN: &str = "DECIMAL";
+const WRITTEN_WHOLE: &str = "HUGEINT";
 
 /// The target of a cast that a query writes as `DECIMAL(38,0)`. DataFusion has no use for its name, which marks it here.
 pub(super) fn written_type() -> FieldRef {
     Arc::new(Field::new(WRITTEN, HUGEINT, true))
+}
+
+/// The target of a cast to `written`, if that is a list of `HUGEINT`s of any depth.
+pub(super) fn list_of_hugeints(written: &ast::DataType) -> Option<FieldRef> {
+    let ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, None)) = written else { return None };
+    let item = if **item == ast::DataType::HugeInt { HUGEINT } else { list_of_hugeints(item)?.data_type().clone() };
+    Some(Arc::new(Field::new(WRITTEN_WHOLE, DataType::new_list(item, true), true)))
+}
+
+/// Makes `//` divide as floats what the query itself casts to `DECIMAL(38,0)`. A table's column of that type may be a saved
+/// `HUGEINT`, and is divided as one. This must run before any coercion adds its casts.
+pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let kept = plan.transform_up_with_subqueries(|node| {
+        let keep = |mut expr: Expr, schema: &DFSchema| {
+            if let Expr::ScalarFunction(call) = &mut expr
+                && call.name() == division::UNSETTLED
+            {
+                for operand in &mut call.args {
+                    if operand.get_type(schema).is_ok_and(|own| own == HUGEINT)
+                        && is_decimal(Source::Expression(operand), &node, false)?
+                    {
+                        *operand = cast(std::mem::take(operand), DataType::Float64);
+                    }
+                }
+            }
+            Ok(expr)
+        };
+        rewrite_expressions(node.clone(), keep).map(Transformed::yes)
+    });
+    Ok(kept?.data)
 }
 
 /// Keeps the percentiles of decimals from being computed in doubles. This must run before any coercion adds its casts.
@@ -41,7 +74,7 @@ pub(super) fn keep_digits(plan: LogicalPlan) -> Result<LogicalPlan> {
                 _ => return Ok(expr),
             };
             if let (Some(of_decimals), Some(value)) = (percentile_of_decimals(function.name()), arguments.first())
-                && is_decimal(Source::Expression(value), &node)?
+                && is_decimal(Source::Expression(value), &node, true)?
             {
                 *function = of_decimals;
             }
@@ -53,11 +86,12 @@ pub(super) fn keep_digits(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Searches depth-first for a decimal among all that gives its type to a value of `node`.
-fn is_decimal<'a>(value: Source<'a>, node: &'a LogicalPlan) -> Result<bool> {
+fn is_decimal<'a>(value: Source<'a>, node: &'a LogicalPlan, counts_tables: bool) -> Result<bool> {
     let (mut pending, mut seen) = (vec![(value, node)], HashSet::new());
     while let Some((source, node)) = pending.pop() {
         let (found, owner) = match source {
-            Source::Table(_) => return Ok(true),
+            Source::Table(_) if counts_tables => return Ok(true),
+            Source::Table(_) => continue,
             Source::Column(input, place) => {
                 let is_new = seen.insert((std::ptr::from_ref(input), place));
                 if !is_new || !may_hold_decimals(input.schema().field(place).data_type()) {
@@ -78,7 +112,9 @@ fn is_decimal<'a>(value: Source<'a>, node: &'a LogicalPlan) -> Result<bool> {
 fn declares_decimal(expr: &Expr) -> bool {
     match expr {
         Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => {
-            may_hold_decimals(field.data_type()) && (*field.data_type() != HUGEINT || field.name() == WRITTEN)
+            field.name() != WRITTEN_WHOLE
+                && may_hold_decimals(field.data_type())
+                && (*field.data_type() != HUGEINT || field.name() == WRITTEN)
         }
         Expr::Literal(value, _) => matches!(value.data_type(), DataType::Decimal128(_, 1..)),
         _ => false,

@@ -1,16 +1,19 @@
 //! DataFusion's optimiser, without the rules that only suit its own executor, and with some kept from the nodes at which
 //! they would change the answer.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result, ScalarValue};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, Operator, SkipType, Sort};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+use firstlight_model::SqlEdition;
 
 use super::{WINDOWED, dependencies, narrowing, overflow};
-use crate::semantics::CatalogTable;
+use crate::semantics::{CatalogTable, can_fail};
 
 const UNWANTED: [&str; 3] =
     ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
@@ -18,7 +21,13 @@ const UNWANTED: [&str; 3] =
 type AnyRule = Arc<dyn OptimizerRule + Send + Sync>;
 type Rewritten = Result<Transformed<LogicalPlan>>;
 
-pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
+pub(super) fn optimizer(edition: SqlEdition) -> &'static Optimizer {
+    static EARLIER: LazyLock<Optimizer> = LazyLock::new(|| assemble(SqlEdition::Second));
+    static THIRD: LazyLock<Optimizer> = LazyLock::new(|| assemble(SqlEdition::Third));
+    if edition < SqlEdition::Third { &EARLIER } else { &THIRD }
+}
+
+fn assemble(edition: SqlEdition) -> Optimizer {
     let wanted = Optimizer::new().rules.into_iter().filter(|rule| !UNWANTED.contains(&rule.name()));
     let guarded = wanted.map(without_dependencies).flat_map(|rule| match rule.name() {
         "push_down_filter" => {
@@ -37,10 +46,13 @@ pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
             bottom_up("keep_narrowing_casts", |node, _| narrowing::keep_casts(node)),
             rule,
         ],
+        "common_sub_expression_eliminate" if edition >= SqlEdition::Third => {
+            vec![bottom_up("keep_behind_guards", |node, _| keep_behind_guards(node)), rule]
+        }
         _ => vec![rule],
     });
     Optimizer::with_rules(guarded.collect())
-});
+}
 
 /// A function, as a rule of the optimiser.
 struct Rule<F> {
@@ -98,6 +110,29 @@ fn without_dependencies(rule: AnyRule) -> AnyRule {
     // A rule with no order is called once, and walks the whole plan itself.
     let forget = if rule.apply_order().is_some() { dependencies::forget_in_inputs } else { dependencies::forget_all };
     around(rule, move |rule, node, config| rule.rewrite(forget(node)?, config))
+}
+
+/// Moves to a filter's end the conditions that repeat a cast or a division that can fail. What the first condition shares with
+/// another would be computed below the filter, and so for the rows that a guard rejects.
+fn keep_behind_guards(node: LogicalPlan) -> Rewritten {
+    let LogicalPlan::Filter(mut filter) = node else { return Ok(Transformed::no(node)) };
+    let mut uses = HashMap::<&Expr, usize>::new();
+    filter.predicate.apply(|part| {
+        if matches!(part, Expr::Cast(_) | Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, .. }))
+            && can_fail(part, filter.input.schema())
+        {
+            *uses.entry(part).or_default() += 1;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let repeats = |condition: &&Expr| condition.exists(|part| Ok(uses.get(part) > Some(&1))).unwrap_or(false);
+    let mut conditions = split_conjunction(&filter.predicate);
+    if uses.values().all(|&count| count == 1) || conditions.iter().is_sorted_by_key(repeats) {
+        return Ok(Transformed::no(LogicalPlan::Filter(filter)));
+    }
+    conditions.sort_by_cached_key(repeats);
+    filter.predicate = conjunction(conditions.into_iter().cloned()).unwrap_or_default();
+    Ok(Transformed::yes(LogicalPlan::Filter(filter)))
 }
 
 /// A condition that reads no column would be pushed below the total, which has a row even when it has no input.

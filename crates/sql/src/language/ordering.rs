@@ -3,7 +3,7 @@
 //! Invariants: a subquery's `ORDER BY` holds for whatever reads its rows in order, which is the answer, a `LIMIT`, or a
 //! window with no order of its own. And a subquery that is evaluated twice gives the same rows both times.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -31,6 +31,13 @@ pub(super) fn fix_hidden_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
     }
     let fixed = plan.transform_up_with_subqueries(|node| match &node {
+        LogicalPlan::Sort(sort) => {
+            let keys = sort.expr.iter().flat_map(|key| key.expr.column_refs());
+            match BTreeSet::from_iter(keys.filter(|key| !sort.input.schema().has_column(key))) {
+                none if none.is_empty() => Ok(Transformed::no(node.clone())),
+                lost => with_input(&node, carry_past_unnest(&sort.input, &lost)?).map(Transformed::yes),
+            }
+        }
         LogicalPlan::Projection(shown)
             if matches!(*shown.input, LogicalPlan::Sort(_))
                 && shown.input.schema().fields().len() > shown.expr.len() =>
@@ -40,6 +47,23 @@ pub(super) fn fix_hidden_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => Ok(Transformed::no(node)),
     });
     Ok(fixed?.data)
+}
+
+/// Makes `keys` the last columns of `plan`. DataFusion adds them to the projection below an `unnest`, and not to those above.
+fn carry_past_unnest(plan: &LogicalPlan, keys: &BTreeSet<&Column>) -> Result<LogicalPlan> {
+    match plan {
+        LogicalPlan::Projection(projection) => {
+            let input = match &*projection.input {
+                below @ LogicalPlan::Unnest(unnest) => {
+                    below.with_new_exprs(Vec::new(), vec![carry_past_unnest(&unnest.input, keys)?])?
+                }
+                other => other.clone(),
+            };
+            let others = projection.expr.iter().filter(|it| it.try_as_col().is_none_or(|it| !keys.contains(it)));
+            project(input, others.cloned().chain(keys.iter().map(|&key| Expr::Column(key.clone()))))
+        }
+        _ => Ok(plan.clone()),
+    }
 }
 
 /// Removes the sorts whose order nothing can see, since a sort ends estimates and gathers its rows on one node. Those

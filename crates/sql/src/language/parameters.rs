@@ -6,17 +6,22 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, NullEquality};
+use datafusion::logical_expr::expr::Alias;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 use firstlight_compute::budget::check_or_unwind;
 use firstlight_model::SqlEdition;
-use firstlight_storage::tables::sql_type_name;
+use firstlight_storage::tables::{TIMESTAMP, sql_type_name};
 
 use super::catalog::Catalog;
 use super::{Syntax, Tables, arithmetic, binder, hidden_columns};
 use crate::error::Result;
 use crate::semantics::CONFIG;
+
+/// Stands for the type of a parameter whose place could not be examined, because the query cannot be coerced without values.
+pub const UNDECIDED_TYPE: &str = "UNKNOWN";
 
 /// The SQL types of the parameters whose types can be inferred from their context, by name.
 pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
@@ -26,7 +31,9 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
     // `None` where two places disagree. Such a parameter is bound as text, which each place reads in its own way.
     let mut types: HashMap<String, Option<DataType>> = HashMap::new();
     let mut decimals = HashMap::new();
+    let mut undecided = HashSet::new();
     for_each_expr(&plan, |expr| {
+        undecided.extend(parameter_in(expr).0.map(str::to_owned));
         if let Expr::Placeholder(parameter) = expr
             && let Some(found) = parameter.field.as_ref().map(|field| field.data_type()).filter(|it| !it.is_null())
         {
@@ -68,9 +75,11 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
             }
         })?;
         for_each_expr(&coerced, &mut note_cast)?;
+        note_set_operations(&coerced, &mut types)?;
         if let Ok(analysed) = Analyzer::new().execute_and_check(coerced, &CONFIG, |_, _| check_or_unwind()) {
             for_each_expr(&analysed, &mut note_cast)?;
-            note_instants(&analysed, &mut types)?;
+            note_coerced_peers(&analysed, &mut types)?;
+            undecided.clear();
         }
     }
     // Text would be rounded to the scale of a decimal beside it, whereas a numeric parameter keeps its own.
@@ -81,12 +90,61 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
     for (name, local_time) in local_times {
         types.entry(name).or_insert(Some(local_time));
     }
-    Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
+    undecided.retain(|name| !types.contains_key(name));
+    let decided = types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?))));
+    Ok(decided.chain(undecided.into_iter().map(|name| (name, UNDECIDED_TYPE.to_owned()))).collect())
 }
 
-/// Gives a zone to each `TIMESTAMP` parameter that is first compared with an instant. Before coercion, DataFusion takes a
-/// choice between an instant and a date for a local time.
-fn note_instants(analysed: &LogicalPlan, types: &mut HashMap<String, Option<DataType>>) -> Result<()> {
+/// Gives a parameter that is a whole column of one side of a set operation the type of the other sides.
+fn note_set_operations(coerced: &LogicalPlan, types: &mut HashMap<String, Option<DataType>>) -> Result<()> {
+    coerced.apply_with_subqueries(|node| {
+        let sides = match node {
+            LogicalPlan::Union(union) => Vec::from_iter(union.inputs.iter().map(|side| (side, &union.schema))),
+            LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
+                vec![(&join.left, join.right.schema()), (&join.right, join.left.schema())]
+            }
+            _ => Vec::new(),
+        };
+        for (side, others) in sides {
+            for (place, other) in others.fields().iter().enumerate().filter(|(_, it)| !it.data_type().is_null()) {
+                if let Some(name) = parameter_at(side, place) {
+                    types.entry(name.to_owned()).or_insert_with(|| Some(other.data_type().clone()));
+                }
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(())
+}
+
+/// The name of the parameter that a column of `plan` is, if it is one.
+fn parameter_at(plan: &LogicalPlan, place: usize) -> Option<&str> {
+    match plan {
+        LogicalPlan::Projection(projection) => {
+            let mut value = projection.expr.get(place)?;
+            let mut is_cast = false;
+            while let Expr::Alias(Alias { expr, .. }) | Expr::Cast(Cast { expr, .. }) = value {
+                is_cast |= matches!(value, Expr::Cast(_));
+                value = expr;
+            }
+            match value {
+                Expr::Column(column) => {
+                    parameter_at(&projection.input, projection.input.schema().maybe_index_of_column(column)?)
+                }
+                // Coercion casts only a side's columns, so this cast is the query's own.
+                _ => parameter_in(value).0.filter(|_| !is_cast),
+            }
+        }
+        LogicalPlan::Distinct(_) | LogicalPlan::Limit(_) | LogicalPlan::Sort(_) | LogicalPlan::SubqueryAlias(_) => {
+            parameter_at(plan.inputs()[0], place)
+        }
+        _ => None,
+    }
+}
+
+/// Corrects the type of each parameter by the coerced value that it is first compared with. Before coercion, DataFusion takes a
+/// choice between an instant and a date for a local time, and the root of a `REAL` for a `REAL`.
+fn note_coerced_peers(analysed: &LogicalPlan, types: &mut HashMap<String, Option<DataType>>) -> Result<()> {
     let mut compared = HashSet::new();
     analysed.apply_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
@@ -105,11 +163,43 @@ fn note_instants(analysed: &LogicalPlan, types: &mut HashMap<String, Option<Data
                     *found = Some(instant);
                 }
             }
+            let operands = match expr {
+                Expr::BinaryExpr(BinaryExpr { left, right, .. }) => vec![&**left, right],
+                Expr::ScalarFunction(call) => call.args.iter().collect(),
+                _ => compared_in(expr).into_iter().flat_map(<[_; 2]>::from).collect(),
+            };
+            note_operands(&operands, &schema, types);
             Ok(TreeNodeRecursion::Continue)
         };
         node.apply_expressions(|expr| expr.apply(&mut note))
     })?;
     Ok(())
+}
+
+/// Types the parameters among the coerced operands of one operator or call by the others.
+fn note_operands(operands: &[&Expr], schema: &DFSchema, types: &mut HashMap<String, Option<DataType>>) {
+    let (mut has_double, mut has_local_time) = (false, false);
+    for mut other in operands.iter().copied().filter(|operand| parameter_in(operand).0.is_none()) {
+        // A local time that is cast to an instant meets the parameter as one.
+        if let Expr::Cast(cast) = other
+            && !matches!(cast.field.data_type(), DataType::Timestamp(_, Some(_)))
+        {
+            other = &cast.expr;
+        }
+        has_double |= matches!(other.get_type(schema), Ok(DataType::Float64));
+        has_local_time |= matches!(other.get_type(schema), Ok(DataType::Timestamp(_, None)));
+    }
+    for operand in operands {
+        match parameter_in(operand) {
+            (Some(name), Some(DataType::Timestamp(..))) if has_local_time => {
+                types.entry(name.to_owned()).or_insert(Some(TIMESTAMP));
+            }
+            (Some(name), _) if has_double && let Some(found @ Some(DataType::Float32)) = types.get_mut(name) => {
+                *found = Some(DataType::Float64);
+            }
+            _ => {}
+        }
+    }
 }
 
 /// The name of the parameter that `expr` is, if it is one, and the type to which it is cast.
@@ -132,7 +222,11 @@ fn choices_in(expr: &Expr) -> Vec<&Expr> {
         }
         Expr::Between(Between { expr: value, .. }) => vec![value],
         Expr::InList(test) => vec![&test.expr],
-        Expr::ScalarFunction(call) if ["coalesce", "nvl", "nullif", "greatest", "least"].contains(&call.name()) => {
+        Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => call.params.args.iter().collect(),
+        Expr::ScalarFunction(call) if call.name().starts_with("array_") => call.args.iter().collect(),
+        Expr::ScalarFunction(call)
+            if ["coalesce", "nvl", "nullif", "greatest", "least", "make_array"].contains(&call.name()) =>
+        {
             call.args.iter().collect()
         }
         _ => Vec::new(),

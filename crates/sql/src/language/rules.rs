@@ -17,12 +17,12 @@ use firstlight_model::{Options, Plan, SqlEdition, TimeZone};
 
 use super::build::Names;
 use super::forms::{asof, distinct_on, table_functions};
-use super::optimizer::OPTIMIZER;
+use super::optimizer::optimizer;
 use super::{
     aggregates, arithmetic, backslashes, checks, compared_text, continued, conversion, correlation, count_distinct,
-    folding, frames, group_by_all, hashes, json_casts, literal_arguments, lone_subquery, long_decimals, offsets,
-    ordered_aggregates, ordering, parsed_times, peer_order, plan_limits, query_zone, set_operations, times,
-    timestamp_text,
+    edge_values, far_times, float_extremes, folding, frames, group_by_all, hashes, json_casts, list_edits,
+    literal_arguments, lone_subquery, long_decimals, offsets, ordered_aggregates, ordering, parsed_times, peer_order,
+    plan_limits, query_zone, set_operations, ties, times, timestamp_text,
 };
 use crate::semantics::{CONFIG, floats};
 
@@ -58,8 +58,9 @@ type Rule = fn(LogicalPlan, &Context<'_>) -> Result<LogicalPlan>;
 /// Each rule, after the first edition that has it.
 const RULES: &[(SqlEdition, Rule)] = &[
     // The marks that the syntax has left in the plan.
-    (Second, |plan, _| group_by_all::resolve(plan)),
+    (Second, |plan, it| group_by_all::resolve(plan, it.environment.edition)),
     (Second, |plan, _| long_decimals::keep_digits(plan)),
+    (Third, |plan, _| long_decimals::keep_fractions(plan)),
     (First, |plan, it| distinct_on::into_aggregates(plan, &it.names)),
     (First, |plan, it| asof::into_range_joins(plan, &it.names)),
     (Second, |plan, it| table_functions::unnest_in_place(plan, &it.names)),
@@ -71,6 +72,7 @@ const RULES: &[(SqlEdition, Rule)] = &[
     (First, |plan, _| check_is_a_query(&plan).map(|()| plan)),
     // DuckDB's types. Our own casts are read while a union's are at the top of its branches.
     (First, |plan, _| offsets::settle_written_casts(plan)),
+    (Third, |plan, _| set_operations::flatten_unions(plan)),
     (First, |plan, _| arithmetic::coerce_like_duckdb(plan)),
     (First, |plan, _| offsets::read_like_records(plan)),
     (Third, |plan, _| compared_text::read_whole(plan)),
@@ -93,13 +95,18 @@ const RULES: &[(SqlEdition, Rule)] = &[
     (Third, |plan, it| parsed_times::replace_calls(plan, it.environment.zone)),
     (Third, |plan, it| frames::count_local_months(plan, it.environment.zone)),
     (Third, |plan, _| times::complete_date_ranges(plan)),
+    (Third, |plan, _| edge_values::correct_calls(plan)),
+    (Third, |plan, _| list_edits::change_every_match(plan)),
+    (Third, |plan, _| float_extremes::keep_signs(plan)),
     (Second, |plan, _| timestamp_text::correct_casts(plan)),
     (First, |plan, _| conversion::correct_casts(plan)),
     (First, |plan, it| ordered_aggregates::lower(plan, &it.names)),
     // Optimisation.
     (First, |plan, _| floats::guard_constants(plan)),
     (Third, |plan, _| backslashes::protect_patterns(plan)),
-    (First, |plan, it| optimize(plan, it.environment.now)),
+    (First, |plan, it| optimize(plan, it.environment)),
+    (Third, |plan, _| far_times::truncate_any_year(plan)),
+    (Third, |plan, _| ties::settle_groups_of_windows(plan)),
     (First, |plan, _| peer_order::lower(plan)),
     (First, |plan, _| floats::guard_all(plan)),
     (First, |plan, _| Ok(lone_subquery::into_input(plan)?.data)),
@@ -122,9 +129,9 @@ fn check_is_a_query(plan: &LogicalPlan) -> Result<()> {
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(plan)
 }
 
-fn optimize(plan: LogicalPlan, now: DateTime<Utc>) -> Result<LogicalPlan> {
+fn optimize(plan: LogicalPlan, Environment { edition, now, .. }: Environment) -> Result<LogicalPlan> {
     // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
     let context =
         OptimizerContext::new_with_config_options(CONFIG.clone()).with_query_execution_start_time(now.trunc_subsecs(6));
-    folding::limited(plan, |plan| OPTIMIZER.optimize(plan, &context, |_, _| check_or_unwind()))
+    folding::limited(plan, |plan| optimizer(edition).optimize(plan, &context, |_, _| check_or_unwind()))
 }

@@ -9,7 +9,9 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
-use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, Projection, Window, cast, ident};
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, Projection, Union, Window, cast, ident,
+};
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier, TableFactor};
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
@@ -71,6 +73,31 @@ pub(super) fn number(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn numbered(side: Arc<LogicalPlan>, name: &str) -> Result<Arc<LogicalPlan>> {
     let copy = row_number().partition_by(side.schema().columns().into_iter().map(Expr::Column).collect()).build()?;
     Ok(Arc::new(LogicalPlan::Window(Window::try_new(vec![copy.alias(name)], side)?)))
+}
+
+/// Makes one union of a chain of them, so that all its branches are widened at once. Two at a time, a decimal would be rounded
+/// to the `FLOAT` beside it, though a later branch has a `DOUBLE`.
+pub(super) fn flatten_unions(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let flattened = |union: &Union, is_distinct: bool| {
+        let branches = union.inputs.iter().flat_map(|input| match &**input {
+            LogicalPlan::Union(inner) => inner.inputs.clone(),
+            LogicalPlan::Distinct(Distinct::All(rows)) if is_distinct && let LogicalPlan::Union(inner) = &**rows => {
+                inner.inputs.clone()
+            }
+            _ => vec![input.clone()],
+        });
+        LogicalPlan::Union(Union { inputs: branches.collect(), schema: union.schema.clone() })
+    };
+    let flat = plan.transform_up_with_subqueries(|node| {
+        Ok(Transformed::yes(match &node {
+            LogicalPlan::Union(union) => flattened(union, false),
+            LogicalPlan::Distinct(Distinct::All(rows)) if let LogicalPlan::Union(union) = &**rows => {
+                LogicalPlan::Distinct(Distinct::All(Arc::new(flattened(union, true))))
+            }
+            _ => return Ok(Transformed::no(node)),
+        }))
+    });
+    Ok(flat?.data)
 }
 
 /// Widens the numbers and times on both sides of a set operation to their common types. Leaves any other join alone.

@@ -176,6 +176,9 @@ impl VisitorMut for Normalizer {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if self.edition >= SqlEdition::Third {
+            compare_last(expr);
+        }
         let fields = match &*expr {
             Expr::CompoundIdentifier(path) => Vec::from_iter(path.iter().skip(1)),
             Expr::CompoundFieldAccess { access_chain, .. } => {
@@ -194,6 +197,12 @@ impl VisitorMut for Normalizer {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         let rewritten = match expr {
             _ if let Some(form) = forms::rewrite_expression(expr).transpose() => form.map(Some),
+            Expr::Function(call)
+                if self.edition >= SqlEdition::Third
+                    && let Some(why) = forms::advice::on_withdrawn_function(&snippets::last_part(&call.name)) =>
+            {
+                Err(Error::refusal_at(call.name.span(), why))
+            }
             Expr::Function(function) => macros::expand(function, self.has_zone),
             Expr::Value(literal) => match &literal.value {
                 // A literal with an exponent is a DOUBLE. Other literals with a fraction are decimals.
@@ -255,6 +264,23 @@ impl VisitorMut for Normalizer {
     fn post_visit_ident(&mut self, ident: &mut Ident) -> ControlFlow<Error> {
         ident.value = ident.value.to_lowercase();
         ControlFlow::Continue(())
+    }
+}
+
+/// Makes `a < b BETWEEN c AND d` compare `a` with the outcome of the test, and likewise for `IN` and `LIKE`. The parser would
+/// test the outcome of the comparison.
+fn compare_last(test: &mut Expr) {
+    use ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    if let Expr::Between { expr: tested, .. }
+    | Expr::InList { expr: tested, .. }
+    | Expr::InSubquery { expr: tested, .. }
+    | Expr::Like { expr: tested, .. }
+    | Expr::ILike { expr: tested, .. } = test
+        && let Expr::BinaryOp { left, op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq), right } = &**tested
+    {
+        let (left, op) = (left.clone(), op.clone());
+        *tested = right.clone();
+        *test = Expr::BinaryOp { left, op, right: Box::new(Expr::Nested(Box::new(test.clone()))) };
     }
 }
 

@@ -6,10 +6,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, SortExpr};
 
-use super::build::{Names, project, with_input};
+use super::build::{Names, columns_of, project, with_input};
 use super::correlation::has_subquery;
 use super::encoding;
 
@@ -94,4 +95,28 @@ fn distinct(mut columns: Vec<Column>) -> Vec<Column> {
     let mut seen = BTreeSet::new();
     columns.retain(|column| seen.insert(column.clone()));
     columns
+}
+
+/// Breaks the ties of each sort of groups that are made of a window's rows, by the groups' columns from the left. Reducers do
+/// that by themselves. But without a sample of keys, one node may make such groups, and sort them from the order of their hashes.
+pub(super) fn settle_groups_of_windows(plan: LogicalPlan) -> Result<LogicalPlan> {
+    fn has_such_groups(plan: &LogicalPlan) -> Result<bool> {
+        match plan {
+            LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+                has_such_groups(plan.inputs()[0])
+            }
+            LogicalPlan::Aggregate(_) => plan.exists(|below| Ok(matches!(below, LogicalPlan::Window(_)))),
+            _ => Ok(false),
+        }
+    }
+    let settled = plan.transform_up(|node| match node {
+        LogicalPlan::Sort(mut sort) if has_such_groups(&sort.input)? => {
+            let mut columns = columns_of(sort.input.schema());
+            columns.retain(|column| sort.expr.iter().all(|key| key.expr != *column));
+            sort.expr.extend(columns.into_iter().map(|column| column.sort(true, false)));
+            Ok(Transformed::yes(LogicalPlan::Sort(sort)))
+        }
+        other => Ok(Transformed::no(other)),
+    });
+    Ok(settled?.data)
 }

@@ -29,7 +29,9 @@ impl ExprPlanner for StandIns {
         let type_of = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
         let is_text = |expr: &Expr| type_of(expr).is_string();
         match call.func.name() {
-            TIME_BESIDE if !is_text(&call.args[0]) => return Ok(PlannerResult::Planned(call.args.remove(0))),
+            TIME_BESIDE if !is_text(&call.args[0]) && !matches!(call.args[0], Expr::Placeholder(_)) => {
+                return Ok(PlannerResult::Planned(call.args.remove(0)));
+            }
             "coalesce" | "nvl" if call.args.iter().any(is_text) => {
                 let other = call.args.iter().map(type_of).find(|it| it.is_temporal() || *it == DataType::Boolean);
                 for text in call.args.iter_mut().filter(|argument| is_text(argument)) {

@@ -14,6 +14,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{Expr, Operator as Op};
 use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::utils::collect_columns;
@@ -21,12 +22,12 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
 use super::batch::RowBatch;
 use super::metered::meter;
-use super::narrow_range;
 use super::of_one_column::{OfOneColumn, column_of, expand_dictionary};
 use super::sizes::{reserve, spend};
 use super::time_grain::TimeGrain;
 use super::vectorised::vectorise;
-use crate::semantics::{CONFIG, unguarded};
+use super::{guards, narrow_range};
+use crate::semantics::{CONFIG, can_fail, unguarded};
 
 type Physical = Arc<dyn PhysicalExpr>;
 
@@ -37,6 +38,8 @@ pub(crate) struct Expression {
     grains: Arc<[TimeGrain]>,
     /// The columns that are worth a dictionary if their [range is narrow](narrow_range).
     ranged: Arc<[usize]>,
+    /// What was compiled, if that is a predicate in which one part may [guard](guards) another.
+    guarded: Option<Arc<(Expr, DFSchema)>>,
 }
 
 impl Expression {
@@ -49,7 +52,14 @@ impl Expression {
         })?;
         let metered = checked.data.transform_up(|node| meter(node).map(Transformed::yes))?;
         let root = metered.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data;
-        Ok(Expression { root, grains: TimeGrain::all_in(expr, schema), ranged: narrow_range::columns_in(expr, schema) })
+        let has_parts = [Op::And, Op::Or].into_iter().any(|op| split_binary(expr, op).len() > 1);
+        let guarded = (has_parts && can_fail(expr, schema)).then(|| Arc::new((expr.clone(), schema.clone())));
+        Ok(Expression {
+            root,
+            grains: TimeGrain::all_in(expr, schema),
+            ranged: narrow_range::columns_in(expr, schema),
+            guarded,
+        })
     }
 
     /// Compiles the expression just as DataFusion would, without our adaptations.
@@ -86,9 +96,17 @@ impl Expression {
         coarsened
     }
 
-    /// Evaluates a predicate for each row.
+    /// Evaluates a predicate for each row. A row that does not pass may be false or NULL.
     pub(crate) fn test(&self, rows: &RowBatch) -> Result<BooleanArray> {
-        let value = self.evaluate(&self.coarsened(rows))?;
+        let value = match (self.evaluate(&self.coarsened(rows)), self.guarded.as_deref()) {
+            (Err(_), Some((predicate, schema))) => {
+                let test = |part: &Expr, shown: &BooleanBuffer| {
+                    Expression::compile(part, schema)?.passes(&rows.clone().filter(&shown.clone().into())?)
+                };
+                return guards::passes(predicate, rows.count, test).map(BooleanArray::from);
+            }
+            (outcome, _) => outcome?,
+        };
         let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), expand_dictionary)?;
         match value.data_type() {
             DataType::Null => Ok(BooleanArray::new_null(rows.count)),

@@ -20,6 +20,7 @@ mod embedded;
 mod exact_window;
 mod expression;
 mod grouping;
+mod guards;
 mod in_memory;
 mod integer_keys;
 mod join_index;

@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::core::{greatest, least};
 use datafusion::logical_expr::{
     Between, BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, Volatility,
@@ -19,8 +20,8 @@ use super::rewrite::rewrite_expressions;
 
 /// The functions that compare their arguments, or the items of those.
 #[rustfmt::skip]
-const COMPARING_FUNCTIONS: [&str; 22] = [
-    "greatest", "least", "nullif", "compare", "array_has", "array_has_all", "array_has_any", "array_position",
+const COMPARING_FUNCTIONS: [&str; 20] = [
+    "nullif", "compare", "array_has", "array_has_all", "array_has_any", "array_position",
     "array_positions", "array_max", "array_min", "array_sort", "array_distinct", "array_union", "array_intersect",
     "array_except", "array_remove", "array_remove_n", "array_remove_all", "array_replace", "array_replace_n",
     "array_replace_all",
@@ -78,7 +79,9 @@ fn compared_by(expr: &mut Expr) -> Vec<&mut Expr> {
         Expr::Case(case) if case.expr.is_some() => {
             case.when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain(case.expr.as_deref_mut()).collect()
         }
-        Expr::ScalarFunction(call) if COMPARING_FUNCTIONS.contains(&call.name()) => call.args.iter_mut().collect(),
+        Expr::ScalarFunction(call) if COMPARING_FUNCTIONS.contains(&call.name()) || ranks_by_bits(&call.func) => {
+            call.args.iter_mut().collect()
+        }
         Expr::WindowFunction(call) => {
             let ranks = call.params.distinct || matches!(call.fun.name(), "min" | "max" | "median" | "percentile_cont");
             let arguments = call.params.args.iter_mut().take(usize::from(ranks));
@@ -87,6 +90,11 @@ fn compared_by(expr: &mut Expr) -> Vec<&mut Expr> {
         }
         _ => Vec::new(),
     }
+}
+
+/// Whether this is DataFusion's own `least` or `greatest`, and not ours of the same name.
+pub(crate) fn ranks_by_bits(function: &ScalarUDF) -> bool {
+    *function == *least() || *function == *greatest()
 }
 
 fn guarded(float: Expr) -> Result<Expr> {

@@ -124,7 +124,7 @@ async fn run(
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
     sql::check_inlining(&plan)?;
     check_expressions(&plan)?;
-    let plan = subqueries::evaluate_lists(plan, &context).await?;
+    let plan = subqueries::evaluate_lists(sql::round_casts_to_integers(plan)?, &context).await?;
     // One row past the limit shows that the limit was exceeded.
     let frame = context.execute_logical_plan(plan).await?.limit(0, Some(ROWS_MAX + 1))?;
     // The rewrite padded repeated names with spaces, to make them distinct.

@@ -62,8 +62,9 @@ impl Session<'_> {
                 "ROLLBACK"
             }
             Command::Set { name, value, is_local } => {
-                if let Some(warning) = settings.set(name, value.as_deref(), *is_local)? {
-                    self.wire.report("WARNING", warning);
+                settings.set(name, value.as_deref(), *is_local)?;
+                if *is_local && !self.is_in_script && settings.transaction_state() == TransactionState::Idle {
+                    self.wire.report("WARNING", Error::new(code::WARNING, "SET LOCAL needs a transaction"));
                 }
                 if value.is_some() { "SET" } else { "RESET" }
             }

@@ -4,6 +4,7 @@
 
 mod changes;
 mod commands;
+mod inference;
 mod portal;
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,16 +21,17 @@ use pgwire::messages::startup::ParameterStatus;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::inference::Inference;
 use self::portal::Portal;
 use crate::admission::holdings::Holding;
 use crate::admission::places::Places;
 use crate::auth::Caller;
 use crate::postgres::answer::JobRunner;
 use crate::postgres::error::{Error, Result, code};
-use crate::postgres::parameters::{literal, null};
+use crate::postgres::parameters::literal;
 use crate::postgres::settings::{SessionSettings, TransactionState};
 use crate::postgres::statement::{Statement, StatementKind};
-use crate::postgres::types::{Field, Scalar, Type, WireFormat};
+use crate::postgres::types::{Field, Type, WireFormat};
 use crate::postgres::wire::{EXEMPT_BYTES, Wire, too_much_held};
 
 /// A longer text is tokenized on a compute thread, so as not to stall the network runtime.
@@ -84,6 +86,8 @@ struct Prepared {
     statement: Statement,
     bytes: usize,
     parameters: Vec<Type>,
+    /// The indexes of the parameters whose types can be inferred only once the others have values.
+    undecided: Vec<usize>,
     /// The statement's columns, once the client has been told them. Every later execution must match.
     fields: Option<Vec<Field>>,
     /// The columns of its portal that was last described. JDBC keeps those, and stops asking.
@@ -183,7 +187,7 @@ impl<'a> Session<'a> {
         match request {
             Request::Query(query) => self.run_simple(query.query).await?,
             Request::Parse(parse) => self.prepare(parse).await?,
-            Request::Bind(bind) => self.bind(bind)?,
+            Request::Bind(bind) => self.bind(bind).await?,
             Request::Describe(it) if it.target_type == STATEMENT => self.describe(it.name.unwrap_or_default()).await?,
             Request::Describe(describe) => {
                 let (name, mut portal) = self.take_portal(describe.name)?;
@@ -265,43 +269,36 @@ impl<'a> Session<'a> {
         let bytes = text_bytes + size_of_val(&parameters[..]);
         check_capacity("prepared statements", self.statements.values().map(|it| it.bytes).chain([bytes]))?;
         self.charge_with(bytes)?;
-        let mut planned = HashMap::new();
-        if statement.kind != StatementKind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
-            // Most planning errors are ignored here. They are reported later, when the query has its values.
-            let stand_in = |index| given(index).map_or_else(|| format!("${}", index + 1), null);
-            let sql = statement.bind(&Vec::from_iter((0..parameters.len()).map(stand_in)))?.sql;
-            let sql = tokio::task::spawn_blocking(|| firstlight_sql::query_within(sql)).await.unwrap_or_default();
-            let inferred = self.runner().jobs.parameter_types(&self.caller.user, sql).await;
-            planned = match inferred.map_err(|failure| (failure.is_retryable(), Error::from(failure))) {
-                // The statement would work once this has passed, but with its parameters as text.
-                Err((is_retryable, error)) if is_retryable || error.code == code::UNDEFINED_TABLE => return Err(error),
-                inferred => inferred.unwrap_or_default(),
-            };
-        }
         for (index, pg_type) in parameters.iter_mut().enumerate() {
-            let planned = planned.get(&format!("${}", index + 1)).map(|sql_type| Type::of(sql_type));
-            // The engine cannot look for a decimal among decimals of another scale, but it can among their texts.
-            let planned = planned.filter(|it| !(pg_type.is_array && it.entry.scalar == Scalar::Numeric));
-            let planned = planned.map(|it| Type { is_array: it.is_array || pg_type.is_array, ..it });
-            *pg_type = given(index).or(planned).unwrap_or(*pg_type);
+            *pg_type = given(index).unwrap_or(*pg_type);
         }
-        self.statements.insert(name, Prepared { statement, bytes, parameters, fields: None, portal_fields: None });
+        let untyped = Vec::from_iter((0..parameters.len()).filter(|&index| given(index).is_none()));
+        let undecided = self.inference(&statement).without_values(&mut parameters, untyped).await?;
+        let prepared = Prepared { statement, bytes, parameters, undecided, fields: None, portal_fields: None };
+        self.statements.insert(name, prepared);
         self.wire.put(ParseComplete::new());
         Ok(())
     }
 
-    fn bind(&mut self, bind: Bind) -> Result<()> {
+    fn inference<'b>(&self, statement: &'b Statement) -> Inference<'b> {
+        Inference { statement, jobs: self.runner().jobs, user: self.caller.user.clone() }
+    }
+
+    async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.statement_name.unwrap_or_default();
-        let Prepared { statement, parameters, fields, .. } = self.prepared(&name)?;
+        let Prepared { statement, parameters, undecided, fields, .. } = self.prepared(&name)?;
         if bind.parameters.len() != parameters.len() {
             let why = format!("{} values came for {} parameters", bind.parameters.len(), parameters.len());
             return Err(Error::new(code::PROTOCOL_VIOLATION, why));
         }
-        let values = bind.parameters.iter().zip(WireFormat::each(&bind.parameter_format_codes, parameters.len())?);
-        let literals =
-            values.zip(parameters).map(|((value, format), pg_type)| literal(value.as_deref(), *pg_type, format));
-        let mut portal =
-            Portal::new(statement, &literals.collect::<Result<Vec<_>>>()?, bind.result_column_format_codes)?;
+        let values = Vec::from_iter(
+            bind.parameters
+                .iter()
+                .map(Option::as_deref)
+                .zip(WireFormat::each(&bind.parameter_format_codes, parameters.len())?),
+        );
+        let literals = self.inference(statement).literals(&values, parameters, undecided).await?;
+        let mut portal = Portal::new(statement, &literals, bind.result_column_format_codes)?;
         portal.fields = fields.clone();
         portal.bound_from = (statement.kind == StatementKind::Query).then_some(name);
         self.keep_portal(bind.portal_name.unwrap_or_default(), portal)?;

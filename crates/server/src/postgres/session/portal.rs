@@ -1,7 +1,7 @@
 //! Portals: statements with their parameters bound, which a client describes and executes. Cursors are portals too.
 //!
-//! Invariant: only executing a portal starts a job, and the portal owns that job. So whatever ends the portal ends the
-//! job: a cancel, an error, or the end of the transaction or of the connection.
+//! Invariant: a portal's job starts before its session changes any table or setting, and the portal owns that job. So
+//! whatever ends the portal ends the job: a cancel, an error, or the end of the transaction or of the connection.
 
 use firstlight_model::api::Submission;
 use firstlight_sql::{CatalogStatement, Description};
@@ -105,6 +105,9 @@ impl Session<'_> {
     /// Runs a portal. After `rows_max` rows it is suspended, and the next Execute resumes it.
     pub(super) async fn execute(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<()> {
         self.fields_of(portal).await?;
+        if may_change_answers(&portal.kind) {
+            self.start_waiting_portals().await?;
+        }
         let tag = match portal.kind.clone() {
             StatementKind::Empty => {
                 self.wire.put(EmptyQueryResponse::new());
@@ -122,7 +125,8 @@ impl Session<'_> {
                     holding: None,
                 };
                 self.fields_of(&mut cursor).await?;
-                self.keep_portal(name, cursor)?;
+                self.keep_portal(name.clone(), cursor)?;
+                self.start(name).await?;
                 "DECLARE CURSOR".to_owned()
             }
             StatementKind::Command(Command::Fetch(name, rows_max)) => {
@@ -162,6 +166,26 @@ impl Session<'_> {
             }
         };
         self.wire.put(CommandComplete::new(tag));
+        Ok(())
+    }
+
+    /// Fixes the rows of the portal with this name, by starting its job.
+    async fn start(&mut self, name: String) -> Result<()> {
+        let (name, mut portal) = self.take_portal(Some(name))?;
+        let fields = self.fields_of(&mut portal).await?;
+        if portal.source.is_none() {
+            portal.source = Some(self.open(&portal, fields).await.map_err(|error| portal.bound.locate(error))?);
+        }
+        self.suspend(name, portal)
+    }
+
+    /// Starts the named queries that have been bound and not yet executed.
+    async fn start_waiting_portals(&mut self) -> Result<()> {
+        let waiting = self.portals.iter().filter(|(_, it)| it.kind == StatementKind::Query && it.source.is_none());
+        let names: Vec<String> = waiting.map(|(name, _)| name.clone()).filter(|name| !name.is_empty()).collect();
+        for name in names {
+            self.start(name).await?;
+        }
         Ok(())
     }
 
@@ -333,6 +357,15 @@ impl Portal {
             holding: None,
         })
     }
+}
+
+/// Whether a statement can change what a query of the same transaction would give.
+fn may_change_answers(kind: &StatementKind) -> bool {
+    use Command::{DiscardTemporary, ResetAll, RollbackTo, Set};
+    matches!(
+        kind,
+        StatementKind::Change(_) | StatementKind::Command(Set { .. } | ResetAll | RollbackTo(_) | DiscardTemporary)
+    )
 }
 
 /// The engine skips more before a statement than PostgreSQL does, such as a no-break space. A change that ran as a query

@@ -35,9 +35,23 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ("to_json json_object json_array json_group_array", "Select a struct or a list, which JSON output writes as JSON"),
 ];
 
+/// Likewise, the functions that only a query of an earlier edition may call, since nothing shows that their values are right.
+const WITHDRAWN: &[(&str, &str)] = &[
+    ("arrow_metadata with_metadata", "Columns have no metadata here"),
+    ("approx_percentile_cont_with_weight", "Use quantile_cont(), or a running sum of the weights"),
+];
+
 /// The refusal of a function that is not built, if it is one of these. Some of them do run with `OVER`.
 pub(in crate::language) fn on_function(name: &str) -> Option<String> {
-    let (_, advice) = FUNCTIONS.iter().find(|(names, _)| names.split(' ').any(|known| known == name))?;
+    refusal(FUNCTIONS, name)
+}
+
+pub(in crate::language) fn on_withdrawn_function(name: &str) -> Option<String> {
+    refusal(WITHDRAWN, name)
+}
+
+fn refusal(functions: &[(&str, &str)], name: &str) -> Option<String> {
+    let (_, advice) = functions.iter().find(|(names, _)| names.split(' ').any(|known| known == name))?;
     Some(format!("Not supported: {name}(). {advice}"))
 }
 

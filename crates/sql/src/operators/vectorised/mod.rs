@@ -29,6 +29,7 @@ use self::blend::{blend, can_blend};
 use super::batch::decode;
 use super::metered::over_values;
 use super::of_one_column::OfOneColumn;
+use crate::semantics::floats::ranks_by_bits;
 
 type Physical = Arc<dyn PhysicalExpr>;
 
@@ -87,7 +88,9 @@ impl Kernel {
                 ("floor", 1, DataType::Float64) => Some(Kernel::Floor),
                 ("ceil", 1, DataType::Float64) => Some(Kernel::Ceil),
                 ("round_to_even", 1, DataType::Float64) => Some(Kernel::RoundToEven),
-                (name @ ("greatest" | "least"), 2..=BRANCHES_MAX, result) if can_blend(result) => {
+                (name @ ("greatest" | "least"), 2..=BRANCHES_MAX, result)
+                    if can_blend(result) && ranks_by_bits(call.fun()) =>
+                {
                     Some(Kernel::Extreme { is_greatest: name == "greatest" })
                 }
                 _ => None,
