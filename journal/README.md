@@ -244,6 +244,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 541 [The slowest queries again, and where the SQL goals stand](541-the-slowest-queries-again.md)
 - 640 [One order for a window's peers](640-one-order-for-peers.md)
 - 641 [Conversions that nobody wrote](641-conversions-that-nobody-wrote.md)
+- 700 [Typing parameters when they are bound](700-typing-parameters-when-they-are-bound.md)
+- 701 [Guards](701-guards.md)
+- 702 [A list of every function and rule](702-a-list-of-every-function.md)
 
 ## Tests and audits
 

@@ -1,6 +1,6 @@
 # An escaped item of an array loses its last space, or becomes NULL
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of clients and connectors
@@ -11,4 +11,6 @@ text `NULL`. It is rare, since the usual drivers quote such items.
 
 **Cause.** `items_of_text` (`crates/server/src/postgres/parameters.rs`) remembers quotes but not backslashes when it trims an item and looks for `NULL`.
 
-**Tried.** Nothing yet.
+**Fix.** An item is trimmed only back to its last escape, and is not NULL if it has one. Only ASCII spaces are trimmed, and an open quote is an error.
+
+**Cost.** None.

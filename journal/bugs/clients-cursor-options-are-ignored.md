@@ -1,6 +1,6 @@
 # `BINARY` and `WITH HOLD` are accepted for a cursor, and ignored
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of clients and connectors
@@ -11,4 +11,6 @@ own declaration reads those as 825,373,492. A cursor `WITH HOLD` was gone after 
 
 **Cause.** `Statement::of` (`crates/server/src/postgres/statement.rs`) skips every word between the cursor's name and `FOR`.
 
-**Tried.** Nothing yet. Refusing both with `0A000` would do.
+**Fix.** Both are refused with `0A000`.
+
+**Cost.** A client that says `WITH HOLD`, and fetches within the transaction, must leave it out.

@@ -1,6 +1,6 @@
 # JDBC's `setDate` fails against a `TIMESTAMPTZ`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the clients
@@ -8,6 +8,8 @@
 
 **How it showed.** `2026-03-09 -04` gave a "Parser error".
 
-**Cause.** The parser of parameters lacks a date with an offset. (By reading.)
+**Cause.** The parser of parameters lacks a date with an offset.
 
-**Tried.** Nothing yet.
+**Fix.** A `timestamptz` parameter that is a date and an offset is that day's midnight at the offset.
+
+**Cost.** None.

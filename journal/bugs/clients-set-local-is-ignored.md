@@ -1,6 +1,6 @@
 # `SET LOCAL` is ignored in a message of several statements
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the clients
@@ -8,6 +8,8 @@
 
 **How it showed.** After `SET LOCAL TIME ZONE`, the next statement gave UTC's day.
 
-**Cause.** The settings do not know that a message is one transaction. (By reading.)
+**Cause.** The settings do not know that a message is one transaction.
 
-**Tried.** Nothing yet.
+**Fix.** `SET LOCAL` always holds until its transaction ends, even an implicit one. It warns unless it is in a block or in a message of several statements.
+
+**Cost.** None.

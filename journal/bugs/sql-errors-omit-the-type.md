@@ -1,6 +1,6 @@
 # A sum of text does not say that it is text, and `generate_series` refuses bare text as its stop
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of ordinary files and functions
@@ -8,7 +8,8 @@
 
 **How it showed.** One error said only what `sum()` takes. The other listed every signature.
 
-**Cause.** The refusal leaves out the type that it was given, and text is read as a time only once DataFusion has accepted the call. (By
-reading.)
+**Cause.** The refusal leaves out the type that it was given, and text is read as a time only once DataFusion has accepted the call.
 
-**Tried.** Nothing yet.
+**Fix.** The refusal names the types that it was given. Text at one end of a series is read as the time at the other (`language/overloads.rs`).
+
+**Cost.** None.

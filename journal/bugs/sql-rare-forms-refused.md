@@ -1,4 +1,4 @@
-# Some valid SQL is refused, such as a column as `lag`'s default, or `list[array_length(list)]`
+# Some valid SQL is refused, such as a column as `lag`'s default
 
 - **Status:** open
 - **Class:** 5
@@ -10,7 +10,7 @@
 
 | Refused | Write instead |
 | --- | --- |
-| `substr` with a `SMALLINT` or `TINYINT` position; `-array_length(l)`; `l[array_length(l)]` | a cast to `BIGINT` |
+| `substr` with a `SMALLINT` or `TINYINT` position | a cast to `BIGINT` |
 | `lag(x, 1, y)` or `nth_value(x, y)`, where `y` is a column | a `CASE` on `row_number()` |
 | a `QUALIFY` that reads no window function | a `WHERE` in an outer query |
 | two aggregates or window functions that differ only in brackets | one argument as a column of a subquery |

@@ -1,6 +1,6 @@
 # A sample, or `--blocking`, changes which tied rows an exact answer has
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of SQL
@@ -8,6 +8,8 @@
 
 **How it showed.** A top 3 with ties differed between two tables of the same rows.
 
-**Cause.** The plan within keys gives its groups in canonical order, and the plan of one stage in hash order. (By reading.)
+**Cause.** The plan within keys gives its groups in canonical order, and the plan of one stage in hash order.
 
-**Tried.** Nothing yet.
+**Fix.** A sort of groups that are made of a window's rows has all their columns as further keys (`language/ties.rs`). That is the order in which reducers break ties.
+
+**Cost.** Such a sort compares more columns, which was not measured.

@@ -306,6 +306,18 @@ def test_one_users_open_cursors_stay_within_memory(tmp_path):
         assert resident_mib(cluster.nodes[0].pid) < 512
 
 
+def test_cursors_that_were_never_fetched_from_stay_within_memory(tmp_path):
+    with guarded(tmp_path) as cluster:
+        cluster.add_scans(1000)
+        sql = "SELECT id, repeat(depot, 480) AS x FROM scans"
+        with closing(Postgres(cluster, cluster.user("ana"))) as session:
+            session.query("BEGIN")
+            for number in range(200):
+                assert b"E" not in session.query(f"DECLARE c{number} CURSOR FOR {sql}")
+            assert all(b"D" in session.query(f"FETCH 1 FROM c{number}") for number in (0, 100, 199))
+            assert resident_mib(cluster.nodes[0].pid) < 512
+
+
 @cases(in_its_event=20_000, in_the_store=60_000)
 def test_cursors_that_had_no_room_to_read_ahead_give_each_row_once(tmp_path, case):
     sql = "SELECT id, repeat(depot, 20) AS x FROM scans ORDER BY id"

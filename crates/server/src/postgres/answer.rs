@@ -32,6 +32,9 @@ pub(super) const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
 /// What the reader of a stored result holds in its buffers.
 const READER_BYTES: usize = 2 << 20;
 
+/// What is charged for the events that may wait for a cursor's first fetch.
+const UNREAD_EVENTS_BYTES: usize = 8 << 20;
+
 /// The next thing to send to the client.
 pub(super) enum AnswerItem {
     Rows(RecordBatch),
@@ -150,6 +153,9 @@ impl JobAnswer {
 
     /// About how much memory is held by the rows that have been read and not yet given.
     pub(super) fn read_ahead_bytes(&self) -> usize {
+        if self.row_count.is_none() {
+            return UNREAD_EVENTS_BYTES;
+        }
         self.rows.bytes() + if self.more_rows.is_some() { READER_BYTES } else { 0 }
     }
 
@@ -157,6 +163,7 @@ impl JobAnswer {
     pub(super) fn drop_read_ahead(&mut self) {
         self.rows_taken -= std::mem::take(&mut self.rows).count() as u64;
         (self.more_rows, self.lost_at) = (None, None);
+        self.events = mpsc::channel(1).1;
     }
 
     /// Queues the result's next rows, except those that the client already got from an earlier read.
