@@ -10,6 +10,6 @@
 
 **Cause.** DataFusion makes a cast of the call in its optimiser, after our own rules have corrected the casts.
 
-**Fix.** The call is planned as a cast (`language/overloads.rs`).
+**Fix.** The call becomes a cast once its arguments' types are settled (`language/edge_values.rs`).
 
 **Cost.** None.

@@ -17,6 +17,8 @@
 | a nested `WITH` that reuses a name; a sorted `SELECT DISTINCT` with an alias that repeats a column of its `*` | another name |
 | a `RANGE` frame that is too narrow to hold any value of its key | a wider frame |
 | a `RANGE` offset written `1.5e-1`, or `1.` over integers | `0.15`, or `1` |
+| a select list with `unnest` that is sorted by a correlated subquery | the subquery as a column |
+| a `HAVING` on a computed key of `GROUP BY ALL` | `GROUP BY 1`, or a `WHERE` |
 | `median` of timestamps over a window | the median of `epoch(t)` |
 | `sqrt('4')` | a cast to `DOUBLE` |
 

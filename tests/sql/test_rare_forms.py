@@ -32,6 +32,12 @@ def test_group_by_all_groups_by_no_constant(judge, sql):
     judge.check(sql)
 
 
+@pytest.mark.parametrize("first", ["UNION", "UNION ALL"])
+@pytest.mark.parametrize("second", ["UNION", "UNION ALL"])
+def test_a_chain_of_one_kind_of_union_is_widened_at_once(judge, first, second):
+    judge.check(f"SELECT k::FLOAT FROM t {first} SELECT 123456789.12 {second} SELECT y::DOUBLE FROM u")
+
+
 @cases(
     keys="SELECT unnest([k, k]) FROM t ORDER BY x DESC, s, id",
     aggregate="SELECT unnest([k, k]) FROM t GROUP BY k ORDER BY max(id)",

@@ -35,6 +35,10 @@ def refused(sql: str, refusal: str, entry: str = "sql-rare-forms-refused"):
         "SELECT id, sum(id) OVER (ORDER BY id RANGE BETWEEN 0.7 PRECEDING AND 0.2 PRECEDING) FROM t",
         "Invalid window frame",
     ),
+    unnest_by_a_subquery=refused(
+        "SELECT unnest([k, x]) FROM t ORDER BY (SELECT max(y) FROM u WHERE u.k = t.k)", "No field named t.k"
+    ),
+    computed_key_of_all=refused("SELECT k + 1 AS m, count(*) FROM t GROUP BY ALL HAVING m > 2", "Column in HAVING"),
     median_of_times=refused("SELECT id, median(ts) OVER () FROM t", "'median' failed to match any signature"),
     alias_beside_star=refused("SELECT DISTINCT -k AS x, t.* FROM t ORDER BY -k, id", "which would be ambiguous"),
 )

@@ -74,6 +74,8 @@ pub(super) struct JobAnswer {
     row_count: Option<u64>,
     /// When the job's events broke off, if no estimate has come since.
     lost_at: Option<Instant>,
+    /// Whether the events were let go to free their memory, and so can be followed again with no pause.
+    has_dropped_events: bool,
     /// How many jobs before this one failed because a table changed under them.
     resubmits: u32,
     /// Says how old each table may be that was not checked for this job.
@@ -114,6 +116,7 @@ impl JobAnswer {
                 rows_read: 0,
                 row_count: None,
                 lost_at: None,
+                has_dropped_events: false,
                 resubmits: 0,
                 table_ages: Vec::new(),
             })
@@ -164,6 +167,7 @@ impl JobAnswer {
         self.rows_taken -= std::mem::take(&mut self.rows).count() as u64;
         (self.more_rows, self.lost_at) = (None, None);
         self.events = mpsc::channel(1).1;
+        self.has_dropped_events = true;
     }
 
     /// Queues the result's next rows, except those that the client already got from an earlier read.
@@ -242,7 +246,8 @@ impl JobAnswer {
 
     /// Reattaches to the job after its events broke off.
     async fn follow_again(&mut self) -> Result<()> {
-        if self.lost_at.is_some() || self.row_count.is_none() {
+        let were_dropped = std::mem::take(&mut self.has_dropped_events);
+        if self.lost_at.is_some() || self.row_count.is_none() && !were_dropped {
             sleep(FOLLOW_PAUSE).await;
         }
         if self.lost_at.get_or_insert_with(Instant::now).elapsed() > REFOLLOW_TIMEOUT {

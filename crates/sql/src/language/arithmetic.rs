@@ -272,7 +272,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
 }
 
 /// Casts to integers round rather than truncate: floats to even, and decimals away from zero.
-fn round_to_whole(value: &mut Expr, schema: &DFSchema) {
+pub(super) fn round_to_whole(value: &mut Expr, schema: &DFSchema) {
     match value.get_type(schema) {
         Ok(own) if own.is_floating() => *value = ROUND_TO_EVEN.call(vec![std::mem::take(value)]),
         Ok(own) if own.is_decimal() => *value = round(vec![std::mem::take(value)]),

@@ -4,8 +4,9 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::compute::nullif;
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit, when};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit, try_cast, when};
 
+use super::arithmetic::round_to_whole;
 use super::kernel::kernel;
 use crate::semantics::rewrite::rewrite_plan;
 
@@ -21,6 +22,18 @@ fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         ("encode", [_, format]) => {
             let asked = cast(std::mem::take(format), DataType::Utf8);
             *format = when(asked.clone().eq(lit("base64")), lit("base64pad")).otherwise(asked)?;
+        }
+        // DataFusion would add the cast only after ours have been corrected.
+        (name @ ("cast_to_type" | "try_cast_to_type"), [value, model]) => {
+            let wanted = model.get_type(schema)?;
+            if wanted.is_integer() {
+                if value.get_type(schema)?.is_floating() {
+                    *value = cast(std::mem::take(value), DataType::Float64);
+                }
+                round_to_whole(value, schema);
+            }
+            let convert = if name == "cast_to_type" { cast } else { try_cast };
+            return Ok(convert(std::mem::take(value), wanted));
         }
         ("regexp_like" | "regexp_match", [_, _, flags]) if flags.nullable(schema)? => {
             return when(flags.clone().is_not_null(), expr).end();

@@ -4,7 +4,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_nested::expr_fn::array_length;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
-use datafusion::logical_expr::{Expr, ExprSchemable, cast, try_cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 use firstlight_storage::tables::TIMESTAMP;
 
@@ -29,14 +29,10 @@ impl ExprPlanner for Overloads {
     fn plan_scalar(&self, mut call: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
         use DataType::{Date32, Timestamp};
         let types = Vec::from_iter(call.args.iter().map(|it| it.get_type(schema).unwrap_or(DataType::Null)));
-        let first = || call.args[0].clone();
         let casts: Vec<(usize, DataType)> = match (call.func.name(), &types[..]) {
-            // DataFusion would add the cast only after ours have been corrected.
-            ("cast_to_type", [_, wanted]) => return Ok(PlannerResult::Planned(cast(first(), wanted.clone()))),
-            ("try_cast_to_type", [_, wanted]) => return Ok(PlannerResult::Planned(try_cast(first(), wanted.clone()))),
-            // It would try to make text of the list.
+            // DataFusion would try to make text of the list.
             ("character_length", [list]) if item_of(list).is_some() && leaf_of(list).is_nested() => {
-                return Ok(PlannerResult::Planned(cast(array_length(first()), DataType::Int64)));
+                return Ok(PlannerResult::Planned(cast(array_length(call.args.remove(0)), DataType::Int64)));
             }
             // An unsigned length could not be negated, or be an index.
             ("array_length" | "cardinality" | "array_position", _) => {

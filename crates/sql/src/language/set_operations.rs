@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{
@@ -76,28 +76,31 @@ fn numbered(side: Arc<LogicalPlan>, name: &str) -> Result<Arc<LogicalPlan>> {
 }
 
 /// Makes one union of a chain of them, so that all its branches are widened at once. Two at a time, a decimal would be rounded
-/// to the `FLOAT` beside it, though a later branch has a `DOUBLE`.
+/// to the `FLOAT` beside it, though a later branch has a `DOUBLE`. As in DuckDB, a chain ends where `UNION` meets `UNION ALL`.
 pub(super) fn flatten_unions(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let flattened = |union: &Union, is_distinct: bool| {
-        let branches = union.inputs.iter().flat_map(|input| match &**input {
-            LogicalPlan::Union(inner) => inner.inputs.clone(),
-            LogicalPlan::Distinct(Distinct::All(rows)) if is_distinct && let LogicalPlan::Union(inner) = &**rows => {
-                inner.inputs.clone()
+    let flat = plan.transform_down_with_subqueries(|node| {
+        let Some((union, is_distinct)) = as_union(&node) else { return Ok(Transformed::no(node)) };
+        let (mut pending, mut inputs) = (vec![&node], Vec::new());
+        while let Some(branch) = pending.pop() {
+            match as_union(branch).filter(|&(_, own)| own == is_distinct) {
+                Some((inner, _)) => pending.extend(inner.inputs.iter().rev().map(Arc::as_ref)),
+                None => inputs.push(Arc::new(flatten_unions(branch.clone())?)),
             }
-            _ => vec![input.clone()],
-        });
-        LogicalPlan::Union(Union { inputs: branches.collect(), schema: union.schema.clone() })
-    };
-    let flat = plan.transform_up_with_subqueries(|node| {
-        Ok(Transformed::yes(match &node {
-            LogicalPlan::Union(union) => flattened(union, false),
-            LogicalPlan::Distinct(Distinct::All(rows)) if let LogicalPlan::Union(union) = &**rows => {
-                LogicalPlan::Distinct(Distinct::All(Arc::new(flattened(union, true))))
-            }
-            _ => return Ok(Transformed::no(node)),
-        }))
+        }
+        let rows = LogicalPlan::Union(Union { inputs, schema: union.schema.clone() });
+        let flat = if is_distinct { LogicalPlan::Distinct(Distinct::All(Arc::new(rows))) } else { rows };
+        Ok(Transformed::new(flat, true, TreeNodeRecursion::Jump))
     });
     Ok(flat?.data)
+}
+
+/// The union that `plan` is, and whether it drops repeated rows.
+fn as_union(plan: &LogicalPlan) -> Option<(&Union, bool)> {
+    match plan {
+        LogicalPlan::Union(union) => Some((union, false)),
+        LogicalPlan::Distinct(Distinct::All(rows)) if let LogicalPlan::Union(union) = &**rows => Some((union, true)),
+        _ => None,
+    }
 }
 
 /// Widens the numbers and times on both sides of a set operation to their common types. Leaves any other join alone.
