@@ -9,10 +9,10 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::{SortOptions, take};
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
-use datafusion::functions_nested::replace::array_replace_all_udf;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 
 use super::casts::item_of;
+use super::catalog::FUNCTIONS;
 use super::kernel::kernel;
 use crate::semantics::rewrite::rewrite_plan;
 
@@ -22,7 +22,7 @@ pub(super) fn change_every_match(plan: LogicalPlan) -> Result<LogicalPlan> {
         let Expr::ScalarFunction(call) = &expr else { return Ok(expr) };
         let name = match call.name() {
             "array_remove" | "array_remove_all" => "array_remove_all",
-            "array_replace" => return Ok(array_replace_all_udf().call(call.args.clone())),
+            "array_replace" => return Ok(FUNCTIONS.scalar["array_replace_all"].call(call.args.clone())),
             _ => return Ok(expr),
         };
         let own = expr.get_type(schema)?;
