@@ -32,6 +32,9 @@ pub(super) const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
 /// What the reader of a stored result holds in its buffers.
 const READER_BYTES: usize = 2 << 20;
 
+/// What is charged for the events that may wait for a cursor's first fetch.
+const UNREAD_EVENTS_BYTES: usize = 8 << 20;
+
 /// The next thing to send to the client.
 pub(super) enum AnswerItem {
     Rows(RecordBatch),
@@ -71,6 +74,8 @@ pub(super) struct JobAnswer {
     row_count: Option<u64>,
     /// When the job's events broke off, if no estimate has come since.
     lost_at: Option<Instant>,
+    /// Whether the events were let go to free their memory, and so can be followed again with no pause.
+    has_dropped_events: bool,
     /// How many jobs before this one failed because a table changed under them.
     resubmits: u32,
     /// Says how old each table may be that was not checked for this job.
@@ -111,6 +116,7 @@ impl JobAnswer {
                 rows_read: 0,
                 row_count: None,
                 lost_at: None,
+                has_dropped_events: false,
                 resubmits: 0,
                 table_ages: Vec::new(),
             })
@@ -150,6 +156,9 @@ impl JobAnswer {
 
     /// About how much memory is held by the rows that have been read and not yet given.
     pub(super) fn read_ahead_bytes(&self) -> usize {
+        if self.row_count.is_none() {
+            return UNREAD_EVENTS_BYTES;
+        }
         self.rows.bytes() + if self.more_rows.is_some() { READER_BYTES } else { 0 }
     }
 
@@ -157,6 +166,8 @@ impl JobAnswer {
     pub(super) fn drop_read_ahead(&mut self) {
         self.rows_taken -= std::mem::take(&mut self.rows).count() as u64;
         (self.more_rows, self.lost_at) = (None, None);
+        self.events = mpsc::channel(1).1;
+        self.has_dropped_events = true;
     }
 
     /// Queues the result's next rows, except those that the client already got from an earlier read.
@@ -235,7 +246,8 @@ impl JobAnswer {
 
     /// Reattaches to the job after its events broke off.
     async fn follow_again(&mut self) -> Result<()> {
-        if self.lost_at.is_some() || self.row_count.is_none() {
+        let were_dropped = std::mem::take(&mut self.has_dropped_events);
+        if self.lost_at.is_some() || self.row_count.is_none() && !were_dropped {
             sleep(FOLLOW_PAUSE).await;
         }
         if self.lost_at.get_or_insert_with(Instant::now).elapsed() > REFOLLOW_TIMEOUT {
