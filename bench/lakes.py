@@ -36,7 +36,7 @@ def as_lakes(scans: Path, scratch: Path) -> dict[str, Path]:
     files = sorted(map(str, scans.rglob("*.parquet")))
     iceberg = Iceberg(scratch, pq.read_schema(files[0]))
     iceberg.table.add_files(files)
-    return {"delta": delta, "iceberg": iceberg.root}
+    return {"delta": delta, "iceberg": Path(iceberg.table.metadata_location.removeprefix("file://"))}
 
 
 def stream_last_days(cluster: Cluster, scans: Path) -> str:

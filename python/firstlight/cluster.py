@@ -166,8 +166,8 @@ class Cluster(SinkRequests):
         decimal_comma: bool | None = None,
         encoding: str | None = None,
         skip_lines: int | None = None,
-        # Off by default: see `TextOptions::keep_empty_rows` in crates/model/src/text_options.rs.
         keep_empty_rows: bool | None = None,
+        keep_totals: bool | None = None,
         folder: Location | None = None,
         sample: str | None = None,
         sample_seed: int | None = None,
@@ -178,6 +178,8 @@ class Cluster(SinkRequests):
         follow_removals: bool | None = None,
         check_every: str | None = None,
         snapshot: int | str | None = None,
+        # Off by default: see `TableDefinition::newest_metadata` in crates/model/src/api/tables.rs.
+        newest_metadata: bool = False,
         stream: str | None = None,
         cut_over: datetime | None = None,
         reset: bool = False,
@@ -190,7 +192,7 @@ class Cluster(SinkRequests):
         For CSV that is refused as ambiguous, give the `header` ("all", "first" or "none"), the `delimiter`, or the
         `quoting` ("doubled", "backslash" or "none"). Where text does not show how it is written, give its `date_format`
         ("dmy", "mdy", "ymd" or a pattern such as "%d/%m/%Y"), its `null_markers`, whether it has a `decimal_comma`, its
-        `encoding`, the `skip_lines` above its header, or whether to `keep_empty_rows`.
+        `encoding`, the `skip_lines` above its header, or whether to `keep_empty_rows` and `keep_totals`.
 
         The table can be queried at once, while a job builds its sample of rows. `sample` is the share of the rows to
         keep, such as "1/32", or "off". `sample_seed` decides which rows those are. With `sample_by`, a column of ids,
@@ -202,12 +204,14 @@ class Cluster(SinkRequests):
         path, keeps the options that are left out, unless `reset` is true.
 
         A Delta Lake or Iceberg table follows its log, unless `snapshot` names a version, a snapshot, a tag or a branch.
+        An Iceberg root whose commits only a catalog knows needs `newest_metadata`, which may read one that failed.
         With a `stream`, the rows from the event time `cut_over` on are that stream's. A time with no zone is in UTC.
         """
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
         csv = {"header": header, "delimiter": delimiter, "quoting": quoting}
         definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records, "csv": csv}
         definition["snapshot"] = None if snapshot is None else str(snapshot)
+        definition["newest_metadata"] = newest_metadata
         if (stream is None) != (cut_over is None):
             raise ValueError("give both stream and cut_over, or neither")
         if stream is not None and cut_over is not None:
@@ -215,6 +219,7 @@ class Cluster(SinkRequests):
             definition["continuation"] = {"stream": stream, "cut_over": instant.isoformat()}
         text = {"date_format": date_format, "null_markers": null_markers, "decimal_comma": decimal_comma}
         lines = {"encoding": encoding, "skip_lines": skip_lines, "keep_empty_rows": keep_empty_rows}
+        lines |= {} if keep_totals is None else {"keep_totals": keep_totals}
         sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by, "sample_ids": sample_ids}
         following = {"follow_removals": follow_removals, "check_every": check_every, "reset": reset}
         body = json.dumps(definition | {"text": text | lines} | sampling | following).encode()

@@ -32,7 +32,7 @@ def test_every_answer_is_the_owners_for_the_version_that_it_names(firstlight, tm
     ):
         rest.catalog = getattr(lake, "catalog", None)
         path = f"iceberg://{Iceberg.NAME}" if kind == "catalog" else lake.root
-        cluster.add_table("scans", path, sample="1/4", check_every="1s")
+        cluster.add_table("scans", path, sample="1/4", check_every="1s", newest_metadata=True)
         with Analysts(cluster) as analysts:
             for day in range(1, DAYS):
                 for half in range(2):

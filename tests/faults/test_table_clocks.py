@@ -14,13 +14,9 @@ from support.machines import Nodes, run_in_sandbox, wrong_clock
 from support.processes import wait_until
 
 TRUE_FILES = {"NO_FAKE_STAT": "1"}
-HALF_WRITTEN = known_bug("tables-skewed-clock-takes-a-growing-file", pytest.fail.Exception, "part of a file")
 
 
-@pytest.mark.parametrize(
-    "offset",
-    [pytest.param("+2", marks=HALF_WRITTEN), pytest.param("-2", marks=HALF_WRITTEN), pytest.param("+0", id="control")],
-)
+@pytest.mark.parametrize("offset", ["+2", "-2", pytest.param("+0", id="control")])
 def test_a_file_that_is_growing_is_left_for_later_though_the_nodes_clock_is_two_seconds_out(tmp_path, offset):
     run_in_sandbox(beside_a_growing_file, tmp_path, offset)
 
@@ -35,7 +31,7 @@ def beside_a_growing_file(folder: Path, offset: str) -> None:
         nodes.firstlight.run("table", "add", "charges", table, sample="off", cluster=api.url)
 
         def write() -> None:
-            """Each write ends within a line, as a full buffer does."""
+            """Each write ends within a line, as a full buffer does. So the outcome is the same however long it pauses."""
             for _ in range(20):
                 time.sleep(0.25)
                 file.write(b"00\n10")

@@ -239,7 +239,6 @@ def test_a_damaged_index_is_made_again(tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "equals_sign", "hard_link"])
-@known_bug("tables-hidden-file-or-link-counts", match="'n': 2000")
 def test_hidden_files_and_links_are_left_out(cluster, tmp_path, case):
     batches = small_files(cluster, tmp_path, [1000])
     if case == "hard_link":

@@ -53,7 +53,6 @@ def give_up_privileges() -> None:
     [("SELECT count(*) FROM t WHERE x > 5000000", 1), ("SELECT max(x) FROM t WHERE x < 1100000", 1_099_999)],
     ids=["skipped", "let-through"],
 )
-@known_bug("tables-unknown-writers-bounds-are-believed", match=r"\[\((0|7777777),\)\], where")
 def test_bounds_that_the_rows_contradict_give_no_wrong_answer(cluster, tmp_path, sql, right, triggered):
     """The sample's build has read every row by then, and the second query itself reads the row that is out
     of bounds."""
@@ -70,7 +69,6 @@ def test_bounds_that_the_rows_contradict_give_no_wrong_answer(cluster, tmp_path,
 
 
 @trigger("years")
-@known_bug("tables-doubtful-header-counts", match=r"\[\(3,\)\], where")
 def test_a_header_of_years_is_not_counted_as_a_record(cluster, tmp_path, triggered):
     """The control has no header, and must still be read with no option."""
     text = "depot,2025,2026\n" * triggered + "York,10,20\nHull,30,40\n"
@@ -80,7 +78,6 @@ def test_a_header_of_years_is_not_counted_as_a_record(cluster, tmp_path, trigger
 
 
 @pytest.mark.parametrize("form", ["parquet", "csv"], ids=["control", "csv"])
-@known_bug("tables-row-of-nulls-is-dropped", match=r"\[\(2,\)\] == \[\(3,")
 def test_a_row_of_nulls_that_was_written_is_read_back(cluster, outputs, form):
     sql = "SELECT * FROM (VALUES ('York', 1), (NULL, NULL), ('Hull', 2)) v(depot, n)"
     cluster.run("sql", sql, output=outputs / form, output_format=form)
@@ -89,7 +86,6 @@ def test_a_row_of_nulls_that_was_written_is_read_back(cluster, outputs, form):
 
 @trigger("as-text")
 @pytest.mark.parametrize(("unit", "odd"), [("$", ""), ("", "3,about 8\n")], ids=["amounts", "one-odd-value"])
-@known_bug("tables-amounts-are-ordered-as-text", match=r"\[\(1,\), \(2,\)\], where")
 def test_numbers_are_not_ordered_as_text(cluster, tmp_path, unit, odd, triggered):
     unit, odd = (unit, odd) if triggered else ("", "")
     table = folder_of(tmp_path, {"a.csv": f"id,fee\n1,{unit}9.50\n2,{unit}10.25\n{odd}"})
@@ -99,7 +95,6 @@ def test_numbers_are_not_ordered_as_text(cluster, tmp_path, unit, odd, triggered
 
 
 @pytest.mark.parametrize(("last", "right"), [(7, 37), (30, 30)], ids=["control", "totals"])
-@known_bug("tables-total-line-counts", match=r"\[\(60,\)\], where")
 def test_a_line_of_totals_does_not_double_a_sum(cluster, tmp_path, last, right):
     """In the control, Total is a customer: its number is not the sum of the others."""
     table = folder_of(tmp_path, {"a.csv": f"customer,n\nEsso,10\nShell,20\nTotal,{last}\n"})
@@ -116,14 +111,11 @@ def surveyed(request, tmp_path_factory):
     shutil.rmtree(folder)
 
 
-UNSURVEYED = known_bug("tables-values-beyond-the-survey", match=r"(9\.5|30/12/2026).*, where")
-
-
 @pytest.mark.parametrize(
     ("sql", "right"),
     [
-        pytest.param("SELECT max(fee)::DOUBLE FROM t", 1250.75, marks=UNSURVEYED),
-        pytest.param("SELECT max(due)::VARCHAR FROM t", "2027-01-13", marks=UNSURVEYED),
+        ("SELECT max(fee)::DOUBLE FROM t", 1250.75),
+        ("SELECT max(due)::VARCHAR FROM t", "2027-01-13"),
         ("SELECT (seen AT TIME ZONE 'Europe/Berlin')::VARCHAR FROM t WHERE depot = 'Hull'", "2027-01-01 00:30:00"),
     ],
     ids=["numbers", "dates", "zone"],
@@ -133,7 +125,6 @@ def test_a_value_means_the_same_beyond_the_survey(cluster, surveyed, sql, right)
     assert_right(answer_over(cluster, folder, sql), [(right,)], plain_rows > 10)
 
 
-@known_bug("tables-row-of-nulls-is-dropped", match="68003")
 def test_a_row_of_nulls_beyond_the_survey_is_not_dropped_in_silence(cluster, surveyed):
     """This is the least that must hold. Another test demands that the row counts."""
     folder, plain_rows = surveyed
@@ -143,7 +134,6 @@ def test_a_row_of_nulls_beyond_the_survey_is_not_dropped_in_silence(cluster, sur
 
 
 @trigger("by-its-root")
-@known_bug("lakes-uncommitted-iceberg-version", match=r"\(3,\)\], where")
 def test_a_commit_that_the_catalog_lacks_is_not_read(cluster, tmp_path, triggered):
     """The catalog is left as by a writer that died just before its commit. The control names the catalog's file."""
     lake = Iceberg(tmp_path, pa.schema([("id", pa.int64())]))
@@ -176,7 +166,6 @@ def test_data_beside_a_log_that_may_not_be_listed_is_refused(tmp_path, triggered
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="gives a file to another user")
 @trigger("another-users")
-@known_bug("tables-anothers-open-file-is-whole", match="'kg': 12}")
 def test_half_a_number_in_an_open_file_is_not_a_value(tmp_path, triggered):
     """The writer's buffer ends within 1250, and it pauses. The table's other file ends with a line break."""
     folder = folder_of(tmp_path / "t", {"a.csv": "id,kg\n1,500\n"})

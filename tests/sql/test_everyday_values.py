@@ -177,13 +177,11 @@ AS_TEXT = "is text|as text"
         pytest.param(["987", "12500", "45000"], id="control"),
     ],
 )
-@known_bug("tables-amounts-are-ordered-as-text", match=r"\['[12]'\] == \['3'\]")
 def test_the_greatest_value_is_right_or_has_a_warning(ask, values):
     check(ask("SELECT arg_max(id, v) FROM t", column(*values)), ["3"], or_says=AS_TEXT)
 
 
 @pytest.mark.parametrize("missing", ["0000-00-00", pytest.param("never", id="control")])
-@known_bug("tables-amounts-are-ordered-as-text", match=r"\['0000-00-00'\] ==")
 def test_a_zero_date_is_named_like_any_other_stray(ask, missing):
     answer = ask("SELECT min(v) FROM t", column("2026-03-02", missing, "2026-03-01", "2026-03-05"))
     check(answer, ["2026-03-01"], or_says=AS_TEXT)
@@ -192,7 +190,6 @@ def test_a_zero_date_is_named_like_any_other_stray(ask, missing):
 @pytest.mark.parametrize(
     ("record", "kg"), [('{"box": {"kg": %s}}\n', "box.kg"), pytest.param('{"kg": %s}\n', "kg", id="control")]
 )
-@known_bug("tables-amounts-are-ordered-as-text", match=r"\['9'\] ==")
 def test_a_stray_in_nested_json_is_named(ask, record, kg):
     records = "".join(record % value for value in [9, 100, 25, '"8"'])
     check(ask(f"SELECT max({kg}) FROM t", records, "t.jsonl"), ["100"], or_says=AS_TEXT)
@@ -206,7 +203,6 @@ def joined(separator, *lines):
 
 
 @pytest.mark.parametrize("separator", SPACED)
-@known_bug("tables-space-after-commas-stays", match=r"\['0'\] ==")
 def test_a_filter_finds_the_text(ask, separator):
     text = joined(separator, ["id", "event", "kg"], ["1", "delivered", "2.5"], ["2", "sorted", "4"])
     check(ask("SELECT count(*) FROM t WHERE event = 'delivered'", text), ["1"], or_says="space")
@@ -214,7 +210,6 @@ def test_a_filter_finds_the_text(ask, separator):
 
 @pytest.mark.parametrize("item", ["Tape", "Tape, 8 rolls"])
 @pytest.mark.parametrize("separator", SPACED)
-@known_bug("tables-space-after-commas-stays", match='"Box"|4 fields, not 3')
 def test_quotes_after_the_space_are_quotes(ask, separator, item):
     text = joined(separator, ["id", "item", "kg"], ["1", f'"{item}"', "2.5"], ["2", '"Box"', "4"])
     check(ask("SELECT item FROM t ORDER BY id", text), [item, "Box"], or_says="space")

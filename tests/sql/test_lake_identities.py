@@ -52,7 +52,7 @@ def test_a_manifest_that_lacks_a_partition_field_is_refused(tmp_path):
     [manifest] = lake.root.glob("metadata/*-m0.avro")
     spec = [{"source-id": 2, "field-id": 1007, "transform": "identity", "name": "other"}]
     rewrite_avro(manifest, lambda _: None, **{"partition-spec": json.dumps(spec)})
-    assert "lacks the partition field other" in refusal(lake.root)
+    assert "lacks the partition field other" in refusal(lake.root, newest_metadata=True)
 
 
 def test_a_column_has_none_of_the_statistics_of_its_twin(tmp_path):

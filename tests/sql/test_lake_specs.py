@@ -27,7 +27,7 @@ from support.streams import rows
 
 
 def answer(root: Path, sql: str = "SELECT * FROM t ORDER BY id") -> list[tuple]:
-    return [tuple(row.values()) for row in FIRSTLIGHT.events("sql", sql, table=f"t={root}")[-1]["rows"]]
+    return [tuple(row.values()) for row in FIRSTLIGHT.events("sql", sql, table=f"t={root}", newest_metadata=True)[-1]["rows"]]
 
 
 def owners_rows(lake) -> list[tuple]:
@@ -150,7 +150,7 @@ def test_a_file_that_is_imported_again_has_its_new_rows(cluster, tmp_path, forma
         sizes.add(file.stat().st_size)
         lake.table.add_files([str(file)])
         if id == 1:
-            cluster.add_table("again", lake.root)
+            cluster.add_table("again", lake.root, newest_metadata=True)
         assert owners_rows(lake) == [(id,)]
         assert len(sizes) == 1
         assert rows(cluster, f"SELECT count(*) AS n FROM again WHERE id = {id}") == [{"n": 1}]
@@ -241,14 +241,12 @@ def test_an_iceberg_table_is_read_after_its_upgrade_to_format_3(tmp_path, first_
 
 
 @pytest.mark.parametrize("folder", [control("logs/scans"), "logs/metadata"])
-@known_bug("lakes-files-sought-in-the-wrong-folder", match="is gone")
 def test_an_iceberg_metadata_file_may_be_outside_its_table(tmp_path, folder):
     lake = iceberg(tmp_path, {"id": [1]}, **{"write.metadata.path": f"file://{tmp_path}/{folder}"})
     assert answer(local(lake.table.metadata_location)) == [(1,)]
 
 
 @pytest.mark.parametrize("folder", [control("at=03:04"), "at=03%3A04"])
-@known_bug("lakes-files-sought-in-the-wrong-folder", match="is gone")
 def test_a_delta_tables_path_may_have_a_percent_sign(tmp_path, folder):
     lake = Delta(tmp_path, pa.schema({"id": pa.int64()}))
     lake.append(pa.table({"id": [1]}))
@@ -256,13 +254,12 @@ def test_a_delta_tables_path_may_have_a_percent_sign(tmp_path, folder):
 
 
 @pytest.mark.parametrize("commits", [control(10), 1000])
-@known_bug("lakes-many-commits-make-it-stale", match=r"\[\{'n': 1\}\] ==")
 def test_a_small_iceberg_table_is_followed_for_every_query(cluster, tmp_path, commits):
     lake = iceberg(tmp_path, {"id": [1]})
     table = lake.table
     for number in range(commits):
         table.transaction().set_properties(number=str(number)).commit_transaction()
-    cluster.add_table("old", lake.root)
+    cluster.add_table("old", lake.root, newest_metadata=True)
     for count in (2, 3):
         lake.append(pa.table({"id": [count]}))
         assert rows(cluster, "SELECT count(*) AS n FROM old") == [{"n": count}]

@@ -75,7 +75,7 @@ def assert_current(cluster, lake) -> None:
 @both
 def test_a_table_follows_its_log_and_a_named_snapshot_stays(cluster, tmp_path, kind):
     lake = kind(tmp_path, numbers().schema)
-    cluster.add_table("t", lake.root, sample="1/2")
+    cluster.add_table("t", lake.root, newest_metadata=True, sample="1/2")
     assert_current(cluster, lake)
     lake.append(numbers(1, 2, 3))
     firstlight.connect(cluster.folder).add_table("then", lake.root, snapshot=int(lake.versions[-1]))
@@ -91,7 +91,7 @@ def test_a_table_follows_its_log_and_a_named_snapshot_stays(cluster, tmp_path, k
     lake.expire()
     cluster.run("table", "wait", "t")
     assert_current(cluster, lake)
-    assert final(FIRSTLIGHT.events("sql", "SELECT count(*) AS n FROM t", table=f"t={lake.root}"))["rows"] == [{"n": 4}]
+    assert final(FIRSTLIGHT.events("sql", "SELECT count(*) AS n FROM t", table=f"t={lake.root}", newest_metadata=True))["rows"] == [{"n": 4}]
     assert "777" in cluster.fail("table", "add", "other", lake.root, snapshot=777)
     assert "leave out --schema" in cluster.fail("table", "add", "other", lake.root, schema="id INT")
 
@@ -99,7 +99,7 @@ def test_a_table_follows_its_log_and_a_named_snapshot_stays(cluster, tmp_path, k
 @both
 def test_a_table_that_is_made_again_in_the_same_place_is_noticed(cluster, tmp_path, kind):
     lake = with_numbers(kind, tmp_path, 1)
-    cluster.add_table("t", lake.root)
+    cluster.add_table("t", lake.root, newest_metadata=True)
     assert_current(cluster, lake)
     shutil.rmtree(lake.root)
     assert_current(cluster, with_numbers(kind, tmp_path, 2))
@@ -119,7 +119,7 @@ def test_partition_values_come_from_the_log(cluster, tmp_path, kind):
     rows = pa.table({"id": [1, 2, 3, 4]} | columns)
     lake = kind(tmp_path, rows.schema, partition_by=columns)
     lake.append(rows)
-    cluster.add_table("t", lake.root)
+    cluster.add_table("t", lake.root, newest_metadata=True)
     assert read(cluster)[1] == rows_of(rows)
     for condition, place in {"text = 'NULL'": 1, "text IS NULL": 2, "day = '2026-12-30'": 0, "n > 0": 3}.items():
         assert read(cluster, condition)[1] == [rows_of(rows)[place]]
@@ -272,7 +272,7 @@ def test_files_that_iceberg_imported_are_read_by_its_name_mapping(cluster, tmp_p
     rows = pa.table({"id": [1], "a": [10], "b": [20], "place": [{"x": 1, "y": 2}]})
     lake = Iceberg(tmp_path, rows.schema, **{"format-version": format_version})
     lake.table.add_files([str(folder_of(tmp_path / "old", {"a=5/0.parquet": parquet(rows)}) / "a=5/0.parquet")])
-    cluster.add_table("t", lake.root)
+    cluster.add_table("t", lake.root, newest_metadata=True)
     for old, new in [("a", "c"), ("place.x", "z")]:
         assert_current(cluster, lake)
         lake.table.update_schema().rename_column(old, new).commit()
@@ -297,7 +297,7 @@ def test_an_iceberg_root_is_refused_if_only_the_catalog_can_tell_what_is_current
     else:
         lake.append(numbers(2))
         lake = with_numbers(Iceberg, tmp_path, 3)
-    assert "only its catalog knows" in cluster.fail("table", "add", "t", lake.root)
+    assert "only its catalog knows" in cluster.fail("table", "add", "t", lake.root, newest_metadata=True)
     cluster.add_table("t", lake.table.metadata_location.removeprefix("file://"))
     assert_current(cluster, lake)
 

@@ -179,7 +179,6 @@ def test_a_compaction_outlives_the_index(tmp_path, is_lost):
 
 
 @pytest.mark.parametrize("is_moved", [True, control(False)])
-@known_bug("tables-store-listing-misses-a-moved-file", match="it has 1 rows")
 def test_a_new_file_that_is_moved_between_two_pages_of_a_listing(tmp_path, is_moved):
     with running_s3(tmp_path / "s3") as s3, running_flaky_proxy(s3.port) as proxy:
         with ThreadPoolExecutor(8) as pool:

@@ -63,6 +63,10 @@ pub enum TableCommand {
         /// The Delta Lake version, or the Iceberg snapshot, tag or branch, to read in place of the current one
         #[arg(long, value_name = "VERSION")]
         snapshot: Option<String>,
+        /// Read an Iceberg root at its newest metadata file, although its catalog may never have accepted that
+        // Off by default: see `TableDefinition::newest_metadata` in crates/model/src/api/tables.rs.
+        #[arg(long)]
+        newest_metadata: bool,
         #[command(flatten)]
         continuation: Box<ContinuationFlags>,
         #[command(flatten)]
@@ -150,12 +154,14 @@ impl TableCommand {
                 sample_by,
                 sample_ids,
                 snapshot,
+                newest_metadata,
                 continuation,
                 following,
                 reset,
             } => {
                 let definition = TableDefinition {
                     snapshot,
+                    newest_metadata,
                     continuation: continuation.into_option(),
                     ..definition(&path, schema, skip_bad_records, *text)?
                 };
@@ -254,8 +260,7 @@ pub fn definition(
         skip_bad_records,
         csv,
         text,
-        snapshot: None,
-        continuation: None,
+        ..TableDefinition::default()
     })
 }
 

@@ -72,6 +72,10 @@ pub struct LocalTables {
     // Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api/tables.rs.
     #[arg(long, requires = "table")]
     skip_bad_records: bool,
+    /// Read an Iceberg root at its newest metadata file, although its catalog may never have accepted that
+    // Off by default: see `TableDefinition::newest_metadata` in crates/model/src/api/tables.rs.
+    #[arg(long, requires = "table")]
+    newest_metadata: bool,
     #[command(flatten)]
     text: TextFlags,
 }
@@ -236,7 +240,8 @@ impl LocalTables {
         }
         let additions = self.table.iter().map(async |(name, path)| {
             let schema = self.schema.iter().find(|(table, _)| table == name).map(|(_, schema)| schema.clone());
-            let definition = catalog::definition(path, schema, self.skip_bad_records, self.text.clone())?;
+            let mut definition = catalog::definition(path, schema, self.skip_bad_records, self.text.clone())?;
+            definition.newest_metadata = self.newest_metadata;
             // Building a sample would cost more than the one query that could use it.
             let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
             // A reset counts every file, even one that looks like a compaction of the others.

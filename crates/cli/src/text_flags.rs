@@ -29,15 +29,17 @@ pub struct TextFlags {
     /// How many lines to leave out at the top of each CSV file [default: the titles and comments above a header]
     #[arg(long, value_name = "N")]
     skip_lines: Option<u32>,
-    /// Count a line of CSV that has only delimiters as a record of NULLs
-    // Off by default: see `TextOptions::keep_empty_rows` in crates/model/src/text_options.rs.
+    /// Count a line of CSV that has only delimiters as a record of NULLs [default: except at a file's end]
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     keep_empty_rows: Option<bool>,
+    /// Whether a CSV file's last line is a record if it is called a total, and has the sums [default: refused]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    keep_totals: Option<bool>,
 }
 
 impl TextFlags {
     /// The ids of these arguments.
-    pub const IDS: [&str; 9] = [
+    pub const IDS: [&str; 10] = [
         "header",
         "delimiter",
         "quoting",
@@ -47,12 +49,13 @@ impl TextFlags {
         "encoding",
         "skip_lines",
         "keep_empty_rows",
+        "keep_totals",
     ];
 
     pub fn into_options(self) -> (CsvOptions, TextOptions) {
-        let TextFlags { date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows, .. } = self;
+        let TextFlags { date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows, keep_totals, .. } = self;
         let csv = CsvOptions { header: self.header, delimiter: self.delimiter, quoting: self.quoting };
-        (csv, TextOptions { date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows })
+        (csv, TextOptions { date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows, keep_totals })
     }
 }
 

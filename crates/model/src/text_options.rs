@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::stored;
+
 /// How the values and lines of text files are written. What is left out is settled by the files, or else is asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -17,10 +19,11 @@ pub struct TextOptions {
     pub encoding: Option<String>,
     /// How many lines of each CSV file come before its header, or before its first record if it has no header.
     pub skip_lines: Option<u32>,
-    /// Whether a line of CSV that has nothing but delimiters is a record of NULLs.
-    // Keeps a database's rows of nothing but NULLs (journal/101-values-as-people-write-them.md). Off because spreadsheets
-    // pad their exports with such lines. Turn it on if a table's rows can be all NULL.
+    /// Whether a line of CSV that has nothing but delimiters is a record of NULLs. By default it is, except at a file's end.
     pub keep_empty_rows: Option<bool>,
+    /// Whether a CSV file's last line is a record if it is called a total, and has the sums of the others.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub keep_totals: Option<bool>,
 }
 
 impl TextOptions {
@@ -33,6 +36,7 @@ impl TextOptions {
             encoding: self.encoding.or(earlier.encoding),
             skip_lines: self.skip_lines.or(earlier.skip_lines),
             keep_empty_rows: self.keep_empty_rows.or(earlier.keep_empty_rows),
+            keep_totals: self.keep_totals.or(earlier.keep_totals),
         }
     }
 }

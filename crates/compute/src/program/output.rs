@@ -51,6 +51,9 @@ impl PartWriter {
     pub fn new(output: &Output, format: OutputFormat, schema: SchemaRef) -> Result<PartWriter> {
         let encoder = match format {
             OutputFormat::Parquet => {
+                if !output.is_saved_table() {
+                    refuse_durations(&schema)?;
+                }
                 let properties = WriterProperties::builder()
                     .set_compression(Compression::SNAPPY)
                     .set_max_row_group_row_count(Some(ROW_GROUP_ROWS));
@@ -105,6 +108,21 @@ impl PartWriter {
         }
         .finish()
     }
+}
+
+/// Parquet has no type for a duration, so any reader that is not built on Arrow would take it for an integer.
+fn refuse_durations(schema: &Schema) -> Result<()> {
+    let has_duration = |field: &&FieldRef| {
+        let alone = Schema::new([(*field).clone()]);
+        alone.flattened_fields().iter().any(|it| matches!(it.data_type(), DataType::Duration(_)))
+    };
+    schema.fields().iter().find(has_duration).map_or(Ok(()), |field| {
+        Err(Failure::Permanent(format!(
+            "cannot write the output: the column {} has a length of time, which other readers of Parquet would take for an \
+             integer. Write its seconds with epoch(), or try another --output-format",
+            field.name()
+        )))
+    })
 }
 
 /// Parquet has no times in seconds and no dates in milliseconds, so every reader would take those for integers.
@@ -170,7 +188,7 @@ fn push_csv_field(record: &mut Vec<u8>, position: usize, text: Option<&str>) {
         record.push(b',');
     }
     match text {
-        Some(text) if text.is_empty() || text.contains(['"', ',', '\n', '\r']) => {
+        Some(text) if text.is_empty() || text.starts_with(' ') || text.contains(['"', ',', '\n', '\r']) => {
             record.extend(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
         }
         text => record.extend(text.unwrap_or_default().as_bytes()),

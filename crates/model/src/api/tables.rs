@@ -61,12 +61,27 @@ pub struct TableDefinition {
     /// For CSV and JSON, how values and lines are written.
     #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
     pub text: TextOptions,
+    /// Read an Iceberg root at its newest metadata file, although its catalog may never have accepted that.
+    // Follows a table whose catalog the nodes cannot ask (journal/695-asking-about-doubtful-files.md). Off because a commit
+    // that failed is then read. Turn it on if the table's writers leave no metadata file behind when they fail.
+    #[serde(default, deserialize_with = "stored::changed::<6, AlwaysOn, _, _>")]
+    pub newest_metadata: bool,
+}
+
+/// Stands for an option that was not stored, since it could not be turned off.
+#[derive(Deserialize)]
+struct AlwaysOn;
+
+impl From<AlwaysOn> for bool {
+    fn from(_: AlwaysOn) -> bool {
+        true
+    }
 }
 
 impl TableDefinition {
     /// Whether both read any one file in the same way.
     pub fn reads_like(&self, other: &TableDefinition) -> bool {
-        let reading = |it: &TableDefinition| TableDefinition { snapshot: None, continuation: None, ..it.clone() };
+        let reading = |it: &TableDefinition| TableDefinition { snapshot: None, continuation: None, newest_metadata: false, ..it.clone() };
         reading(self) == reading(other)
     }
 
@@ -84,6 +99,7 @@ impl TableDefinition {
                 quoting: self.csv.quoting.or(earlier.csv.quoting),
             },
             text: self.text.or(earlier.text),
+            newest_metadata: self.newest_metadata || earlier.newest_metadata,
         }
     }
 }

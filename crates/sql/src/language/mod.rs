@@ -81,6 +81,7 @@ mod snippets;
 mod subquery_names;
 mod syntax;
 mod text_limits;
+mod text_order;
 mod texts;
 mod ties;
 mod time_spellings;
@@ -199,7 +200,9 @@ impl Query {
         if environment.edition != SqlEdition::First {
             group_by_all::mark(&mut statement)?;
         }
-        let plan = rules::apply(binder::plan(statement, &aliases, &catalog)?, environment, &folded_fields)?;
+        let bound = binder::plan(statement, &aliases, &catalog)?;
+        text_order::check(&bound, tables)?;
+        let plan = rules::apply(bound, environment, &folded_fields)?;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());

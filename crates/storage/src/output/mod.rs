@@ -109,6 +109,11 @@ impl Output {
         Output { target: target.to_owned(), staging, part_bytes_max: None }
     }
 
+    /// Whether it is a saved table's, which only Firstlight reads.
+    pub fn is_saved_table(&self) -> bool {
+        self.part_bytes_max.is_some()
+    }
+
     /// Whether the outputs have one target, or either lies inside the other's target or staging folder.
     pub fn overlaps(&self, other: &Output) -> bool {
         let holds = |outer: &Output, inner: &Output| {

@@ -50,7 +50,7 @@ pub fn index(
         sizes,
         previous: previous.as_ref(),
     };
-    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mixed_zones } = match format {
+    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mixed_zones, unordered_text } = match format {
         Format::Parquet => parquet::inspect(&listing)?,
         Format::Csv | Format::JsonLines => text::inspect(&listing, format)?,
         Format::Lines => text::lines::inspect(&listing)?,
@@ -74,6 +74,7 @@ pub fn index(
         reading_rules: READING_RULES,
         schema_ids,
         mixed_zones,
+        unordered_text,
         numbering: previous.map(|previous| previous.numbering(&files, &inspected_files)).unwrap_or_default(),
         statistics_rules: parquet::STATISTICS_RULES,
         ..RefreshInfo::default()

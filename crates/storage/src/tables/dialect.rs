@@ -22,6 +22,18 @@ pub struct Dialect {
     /// What was assumed of the table's files, and how to say otherwise. Only the first file has any.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub assumptions: Vec<String>,
+    /// The lines at the file's end that are no records.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub footer: Option<Footer>,
+}
+
+/// Where a CSV file's footer starts. Text is decoded block by block, so an offset has a meaning only within its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Footer {
+    pub block_start: u64,
+    pub start: u64,
+    /// Whether it has a line of nothing but delimiters that may be a record.
+    pub has_empty_row: bool,
 }
 
 /// How one file's values and blank lines are written.
@@ -109,6 +121,9 @@ impl BitAndAssign for Conventions {
 pub struct CsvSyntax {
     pub delimiter: u8,
     pub quoting: CsvQuoting,
+    /// Whether the file has a space after its delimiters, so that spaces around a field are no part of it.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub is_spaced: bool,
 }
 
 /// The dialect of each of a table's files, deduplicated because most files share one.
@@ -126,11 +141,6 @@ impl Dialects {
     /// What was assumed of the files, and how to say otherwise.
     pub fn assumptions(&self) -> impl Iterator<Item = String> {
         self.distinct.iter().flat_map(|dialect| dialect.assumptions.clone())
-    }
-
-    /// Whether some were detected by a release that took dates and numbers in other forms for text.
-    pub fn lack_styles(&self) -> bool {
-        self.distinct.iter().any(|dialect| dialect.style.is_none())
     }
 
     pub fn of(&self, file: u32) -> &Dialect {

@@ -63,6 +63,8 @@ pub struct InspectedTable {
     pub schema_ids: Vec<u32>,
     /// See [`RefreshInfo::mixed_zones`](super::index::RefreshInfo::mixed_zones).
     pub mixed_zones: Vec<super::parquet::MixedZones>,
+    /// See [`RefreshInfo::unordered_text`](super::index::RefreshInfo::unordered_text).
+    pub unordered_text: Vec<super::text::UnorderedText>,
 }
 
 /// What a format finds in one file.

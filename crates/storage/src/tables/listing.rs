@@ -1,6 +1,6 @@
 //! Lists a table's files, on disk or in an object store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, Metadata};
 use std::path::Path;
 
@@ -15,6 +15,12 @@ use super::walk::{FILE_CLOCK_TICK, Threads, files_below};
 use super::{stamps, transactional};
 use crate::objects::{self, Address, fingerprint_of};
 use crate::output::{CLAIM, SUCCESS};
+
+/// A store returns at most so many names for one request.
+const PAGE_OBJECTS: usize = 1000;
+
+/// A listing that still loses names after so many is of a long deletion. Waiting for its end would keep new files out.
+const STORE_LISTINGS_MAX: usize = 4;
 
 type Listed = (Folder, Vec<FileEntry>);
 
@@ -40,7 +46,7 @@ impl Folder {
     pub async fn list_few(path: String) -> Result<Vec<FileEntry>, Failure> {
         let (root, glob) = Glob::split(&path)?;
         let listed = match Address::parse(&root)? {
-            Some(root) => objects::start(async move { files_among(&root, &glob, root.list_flat().await?).await }).await,
+            Some(root) => objects::start(async move { files_among(&root, &glob, settled(&root, root.has_folders(), || root.list_flat()).await?).await }).await,
             None => objects::blocking(move || list_on_disk(Path::new(&root), &glob, Threads::One)).await,
         };
         listed.map(|(_, files)| files)
@@ -74,13 +80,37 @@ impl Folder {
 }
 
 async fn list_in_store(root: Address, glob: Glob) -> Result<Listed, Failure> {
-    let objects = root.list().await?;
+    let objects = settled(&root, true, || root.list()).await?;
     let is_folder = !objects.is_empty();
     let listed = files_among(&root, &glob, objects).await?;
     if is_folder {
         transactional::check_above_in_store(&root).await?;
     }
     Ok(listed)
+}
+
+/// The objects below `root`, by a `list` that takes a request for each page, and perhaps one for each folder.
+///
+/// A listing of several requests misses a file that is moved from a later one into an earlier one. The listing before it
+/// had that file, so one is believed if it has all the names of the one before.
+async fn settled<Listing: Future<Output = Result<Vec<ObjectMeta>, Failure>>>(
+    root: &Address,
+    is_by_folder: bool,
+    list: impl Fn() -> Listing,
+) -> Result<Vec<ObjectMeta>, Failure> {
+    let mut objects = list().await?;
+    if objects.len() < PAGE_OBJECTS && !(is_by_folder && objects.iter().any(|it| root.path_to(it).contains('/'))) {
+        return Ok(objects);
+    }
+    for _ in 1..STORE_LISTINGS_MAX {
+        let earlier = std::mem::replace(&mut objects, list().await?);
+        let names = HashSet::<_>::from_iter(objects.iter().map(|it| root.path_to(it)));
+        let is_accounted_for = |path: &str| names.contains(path) || path.split_inclusive('/').any(is_hidden_in_key);
+        if earlier.iter().all(|it| is_accounted_for(root.path_to(it))) {
+            break;
+        }
+    }
+    Ok(objects)
 }
 
 /// A table's files, given the `objects` below its `root`.
@@ -109,9 +139,14 @@ fn visible_objects(root: &Address, glob: &Glob, objects: &[ObjectMeta]) -> Resul
     }
     paths().try_for_each(|path| transactional::check_path(&url, up_to_first_hidden_name(path)))?;
     let shown =
-        paths().zip(&objects).filter(|(path, _)| !path.split('/').any(is_hidden) && glob.takes(Path::new(path)));
+        paths().zip(&objects).filter(|(path, _)| !path.split_inclusive('/').any(is_hidden_in_key) && glob.takes(Path::new(path)));
     let files = shown.map(|(path, object)| entry_of_object(path, object)).collect();
     Ok((Folder::at(url), files))
+}
+
+/// Whether one name of a key is hidden. That of a folder comes with its slash.
+fn is_hidden_in_key(name: &str) -> bool {
+    is_hidden(name, name.ends_with('/'))
 }
 
 /// Truncates `path` after its first hidden component. Nothing inside a hidden folder is part of the table.
@@ -119,7 +154,7 @@ fn up_to_first_hidden_name(path: &str) -> &str {
     let mut length = 0;
     for name in path.split_inclusive('/') {
         length += name.len();
-        if is_hidden(name) {
+        if is_hidden_in_key(name) {
             break;
         }
     }

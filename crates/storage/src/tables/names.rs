@@ -73,8 +73,8 @@ impl Suffix {
 
 /// Whether a file or folder is hidden. Writers prefix marker files and unfinished work with a dot or an underscore. A
 /// partition folder such as `_kind=x` is not hidden.
-pub fn is_hidden(name: &str) -> bool {
-    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+pub fn is_hidden(name: &str, is_folder: bool) -> bool {
+    name.starts_with('.') || (name.starts_with('_') && !(is_folder && name.contains('=')))
 }
 
 /// Whether this is a readme, a checksum or an unfinished copy, which may lie among a table's files without being
@@ -83,6 +83,12 @@ pub fn is_known_not_to_be_data(path: &str) -> bool {
     let name = path.rsplit('/').next().unwrap_or(path).to_ascii_lowercase();
     let endings = [".md", ".crc", ".md5", ".sha1", ".sha256", ".tmp", "._copying_"];
     matches!(name.trim_end_matches(".txt"), "readme" | "license") || endings.iter().any(|ending| name.ends_with(ending))
+}
+
+/// Whether the name is like `part-00000`, as Firstlight, Spark and Hadoop write it. They write nothing but records.
+pub fn is_part_of_an_output(path: &str) -> bool {
+    let number = path.rsplit('/').next().and_then(|name| name.strip_prefix("part-")?.get(..5));
+    number.is_some_and(|number| number.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
 /// Natural sort order: digits are compared as numbers, so that `part-2` comes before `part-10`.

@@ -195,7 +195,7 @@ impl Walk<'_> {
             let below = path.strip_prefix(root).unwrap_or(&path);
             transactional::check_path(&root.to_string_lossy(), &below.to_string_lossy())?;
             self.has_links |= is_link;
-            if is_hidden(&found.file_name().to_string_lossy()) {
+            if is_hidden(&found.file_name().to_string_lossy(), is_folder) {
                 continue;
             }
             if is_folder && self.glob.enters(below) {

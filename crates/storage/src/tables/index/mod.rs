@@ -36,6 +36,7 @@ use super::dialect::Dialects;
 use super::files::{FileEntry, Folder};
 use super::parquet::{MixedZones, STATISTICS_RULES};
 use super::source::Compaction;
+use super::text::UnorderedText;
 
 /// Everything that is known about a table without reading its files.
 pub struct Index {
@@ -86,6 +87,11 @@ impl Layout {
         &self.files[self.block(block).file as usize]
     }
 
+    /// Whether it is of text whose doubtful lines and columns were not looked for.
+    pub fn has_unchecked_text(&self) -> bool {
+        matches!(self.format, Format::Csv | Format::JsonLines) && self.refresh_info.reading_rules == 0
+    }
+
     /// Whether the index may hold statistics of users' Parquet files that today's rules would drop.
     pub fn has_unchecked_statistics(&self) -> bool {
         let has_users_files = !self.folder.is_managed() && self.files.len() > 0;
@@ -116,6 +122,9 @@ pub struct RefreshInfo {
     /// The columns that were found to have both instants and local times.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub mixed_zones: Vec<MixedZones>,
+    /// The text that may be amounts or times.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub unordered_text: Vec<UnorderedText>,
 }
 
 impl RefreshInfo {

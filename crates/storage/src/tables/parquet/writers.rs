@@ -1,4 +1,5 @@
-//! Which statistics each Parquet writer gets wrong. Wrong bounds often look right, so only the writer's name can tell.
+//! Which statistics each Parquet writer gets right. Wrong bounds often look right, so only the writer's name can tell, and
+//! a writer that is not known is not believed.
 //!
 //! `journal/108-wrong-parquet-bounds.md` has the report behind each rule. After a change, raise [`STATISTICS_RULES`].
 
@@ -6,7 +7,7 @@ use parquet::basic::{ConvertedType, Encoding, Type};
 use parquet::file::metadata::ColumnChunkMetaData;
 
 /// The edition of the rules here and in `bounds.rs`. An index that was built under an earlier one is rebuilt.
-pub const STATISTICS_RULES: u32 = 1;
+pub const STATISTICS_RULES: u32 = 2;
 
 /// The library that wrote a file.
 pub struct Writer<'a> {
@@ -26,6 +27,9 @@ impl<'a> Writer<'a> {
     }
 
     pub fn has_true_bounds(&self, chunk: &ColumnChunkMetaData) -> bool {
+        if !self.is_known() {
+            return false;
+        }
         let is_decimal = chunk.column_descr().converted_type() == ConvertedType::DECIMAL;
         if is_decimal && matches!(chunk.column_type(), Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY) {
             return self.orders_decimal_bytes(chunk.column_type());
@@ -45,7 +49,19 @@ impl<'a> Writer<'a> {
     }
 
     pub fn has_true_null_count(&self, chunk: &ColumnChunkMetaData) -> bool {
-        !self.miscounts_dictionary_arrays(chunk)
+        self.is_known() && !self.miscounts_dictionary_arrays(chunk)
+    }
+
+    /// Whether it is in such wide use that its faults have been reported.
+    fn is_known(&self) -> bool {
+        match self.name {
+            "parquet-mr" | "parquet-mr-trino" | "parquet-cpp" | "parquet-cpp-arrow" | "parquet-rs" | "impala" | "DuckDB"
+            | "Polars" | "Arrow2" | "ClickHouse" | "fastparquet-python" | "hyparquet" => true,
+            // These give their own names to a parquet-rs that is recent enough.
+            "delta-rs" => true,
+            "datafusion" => self.version >= (9, 0),
+            _ => false,
+        }
     }
 
     /// Whether a chunk that holds a NaN gets no bounds.

@@ -251,7 +251,7 @@ impl Table {
             && ADDRESS_COLUMNS.iter().all(|name| find_field(self.schema().fields(), name).is_none());
         let fields = if has_only_gained { earlier } else { fields };
         let columns = Vec::from_iter(fields.iter().map(|it| (it.name(), it.data_type().to_string())));
-        let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _, continuation: _ } =
+        let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _, continuation: _, newest_metadata: _ } =
             &layout.definition;
         let (path, folder) =
             self.file_list().map_or((path, &layout.folder.path), |it| (&it.definition.path, &it.first_folder));
@@ -264,7 +264,10 @@ impl Table {
             described = postcard::to_extend(&(csv, has_backslashes), described).map_err(unreadable)?;
         }
         if *text != TextOptions::default() {
-            described = postcard::to_extend(text, described).map_err(unreadable)?;
+            // What becomes of a line of totals is in its file's dialect.
+            let TextOptions { date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows, keep_totals: _ } = text;
+            let text = (date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows);
+            described = postcard::to_extend(&text, described).map_err(unreadable)?;
         }
         if let Some(edition @ 1..) = self.index.reading_rules() {
             described = postcard::to_extend(&edition, described).map_err(unreadable)?;
@@ -278,12 +281,14 @@ impl Table {
         if !matches!(self.format(), Format::Csv | Format::JsonLines) {
             return Ok(0);
         }
-        let Dialect { csv, header_bytes, columns, style, assumptions: _ } = self.index.layout.dialects.of(file);
-        // An index of format 4 has no style, and its samples must keep their digests.
+        let Dialect { csv, header_bytes, columns, style, assumptions: _, footer } = self.index.layout.dialects.of(file);
+        let (is_spaced, csv) = (csv.is_some_and(|it| it.is_spaced), csv.map(|it| (it.delimiter, it.quoting)));
+        // An index of format 4 has no style, and one of format 5 no spaces or footer. Their samples must keep their digests.
         let described = match style {
             None if csv.is_none() => return Ok(0),
             None => postcard::to_stdvec(&(csv, header_bytes, columns)),
-            Some(style) => postcard::to_stdvec(&(csv, header_bytes, columns, style)),
+            Some(style) if footer.is_none() && !is_spaced => postcard::to_stdvec(&(csv, header_bytes, columns, style)),
+            Some(style) => postcard::to_stdvec(&(csv, header_bytes, columns, style, is_spaced, footer)),
         };
         Ok(xxh3_64(&described.map_err(unreadable)?))
     }

@@ -7,9 +7,11 @@
 //! | new, or overwritten | takes it in |
 //! | still being written | leaves it for later |
 //! | a compaction of files that are still there | has either it or them, and fails if neither would give each row once |
+//! | a new hard link to another | leaves it out |
 //! | gone | drops it if removals are accepted, and otherwise keeps it as *lost*, which no job can read |
 
 use std::collections::HashSet;
+use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use async_trait::async_trait;
@@ -18,7 +20,8 @@ use firstlight_model::api::TableDefinition;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::compaction::{self, Compaction, Ledger};
-use super::unfinished::{ends_within_a_line, is_unfinished};
+use super::links::Links;
+use super::unfinished::{Signs, ends_within_a_line, is_unfinished};
 use super::{CHEAP_FILES_MAX, Occasion, Snapshot, SnapshotSource, SourceState};
 use crate::objects::Address;
 use crate::tables::column_names::find_field;
@@ -82,10 +85,12 @@ impl SnapshotSource for FolderSource {
             let (mut folder, mut listed) = self.list_consistently(previous)?;
             let mut listings = 1;
             loop {
-                let comparison = Comparison { definition, folder: &folder, listed: &listed, previous, occasion };
+                let links = Links::among(&folder, &listed, previous);
+                let comparison = Comparison { definition, folder: &folder, listed: &links.kept, previous, occasion };
                 let failure = match comparison.index() {
                     Ok((table, selection)) => {
                         let mut warnings = selection.warnings(&folder);
+                        warnings.extend(links.warning);
                         warnings.extend(table.index.layout.dialects.assumptions());
                         warnings.extend(table.index.layout.refresh_info.mixed_zones.iter().map(|it| it.warning()));
                         return Ok(Snapshot {
@@ -224,9 +229,11 @@ impl Comparison<'_> {
         let paths = paths_of(self.previous_files());
         // Whoever adds a table is told at once if a file that it had, or that it starts with, is cut short.
         let is_asked_for = |file: &FileEntry| self.occasion == Occasion::Add && paths.contains(file.path.as_str());
+        let (missing_line_break, change_since) = (self.occasion != Occasion::Reset, Instant::now());
         let found = in_parallel(new, |&file| {
-            let may_be_cut_short = self.previous.is_some() && !is_asked_for(file);
-            Ok(is_unfinished(self.folder, file, may_be_cut_short)?.then(|| file.clone()))
+            let missing_footer = self.previous.is_some() && !is_asked_for(file);
+            let signs = Signs { missing_footer, missing_line_break, change_since };
+            Ok(is_unfinished(self.folder, file, &signs)?.then(|| file.clone()))
         })?;
         let mut unfinished = Vec::from_iter(found.into_iter().flatten());
         // A program may add a file that it has flushed and not closed. A table of nothing would be no use to it.

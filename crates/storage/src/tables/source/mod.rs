@@ -5,6 +5,7 @@
 
 mod compaction;
 mod folder;
+mod links;
 mod log;
 mod unfinished;
 

@@ -1,11 +1,12 @@
 //! Tells whether a file is still being written.
 //!
 //! An object in S3 appears whole. HDFS says which files are open, and so does Linux, for a local disk. A Parquet file is
-//! whole once it has its footer. Where none of these can tell, a text file counts as whole once it has stopped growing.
+//! whole once it has its footer. Where none of these can tell, a text file counts as whole once it has been seen
+//! to stop growing, at the end of a line.
 
 use std::fs::{File, Metadata};
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 
@@ -14,16 +15,27 @@ use crate::tables::Format;
 use crate::tables::files::{FileEntry, Folder, unreadable};
 use crate::tables::names::Suffix;
 
-/// A Parquet file that has no footer, and has not been written to for this long, is corrupt.
+/// A file that has not been written to for this long will get no footer, and no last line break.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
 
 /// How long a text file must have been unchanged, if nothing says whether it is open.
 const QUIET_PERIOD: Duration = Duration::from_secs(1);
 
+/// A node's clock and a file server's may differ, so a file is watched for all of that period unless it seems this old.
+const WATCHED_AGE_MAX: Duration = Duration::from_secs(2 * 24 * 60 * 60);
+
 const PARQUET_MAGIC: [u8; 4] = *b"PAR1";
 
-/// Whether a writer has yet to finish the file. Unless it `may_be_cut_short`, a missing footer alone is no sign of that.
-pub(super) fn is_unfinished(folder: &Folder, entry: &FileEntry, may_be_cut_short: bool) -> Result<bool, Failure> {
+/// What is taken for the sign of a writer, where nothing says whether a file is open.
+pub(super) struct Signs {
+    pub missing_footer: bool,
+    pub missing_line_break: bool,
+    /// A change within a quiet period from this time, which is after the file was listed.
+    pub change_since: Instant,
+}
+
+/// Whether a writer has yet to finish the file.
+pub(super) fn is_unfinished(folder: &Folder, entry: &FileEntry, signs: &Signs) -> Result<bool, Failure> {
     if let Some(address) = folder.address() {
         return Ok(address.has_folders() && is_open_on_hdfs(entry.fingerprint));
     }
@@ -36,7 +48,7 @@ pub(super) fn is_unfinished(folder: &Folder, entry: &FileEntry, may_be_cut_short
     };
     if Suffix::of(&entry.path).format().map_or_else(|| has_magic_at(0), |format| format == Format::Parquet) {
         let has_footer = entry.size_bytes > 8 && has_magic_at(entry.size_bytes - 4);
-        let is_recent = may_be_cut_short && age(&metadata()?) < ABANDONED_AFTER;
+        let is_recent = signs.missing_footer && age(&metadata()?) < ABANDONED_AFTER;
         return Ok(!has_footer && (is_recent || has_writer(&file) == Some(true)));
     }
     match has_writer(&file) {
@@ -45,15 +57,33 @@ pub(super) fn is_unfinished(folder: &Folder, entry: &FileEntry, may_be_cut_short
         Some(false) => return folder.open(entry).map(|_| false),
         None => {}
     }
-    std::thread::sleep(QUIET_PERIOD.saturating_sub(age(&metadata()?)));
-    Ok(folder.fingerprint_of(&metadata()?) != entry.fingerprint)
+    let age = age(&metadata()?);
+    if signs.missing_line_break && age < ABANDONED_AFTER && ends_within_a_record(folder, entry) {
+        return Ok(true);
+    }
+    if age < WATCHED_AGE_MAX {
+        std::thread::sleep(QUIET_PERIOD.saturating_sub(signs.change_since.elapsed()));
+    }
+    // NFS asks its server about a file only when that is opened.
+    let now = crate::secrets::open(&path).and_then(|file| file.metadata()).map_err(|error| unreadable(&path, &error))?;
+    Ok(folder.fingerprint_of(&now) != entry.fingerprint)
+}
+
+/// JSON that is cut short at a bracket does not parse, so it cannot be misread. In UTF-16 a zero may end a line break.
+fn ends_within_a_record(folder: &Folder, entry: &FileEntry) -> bool {
+    let endings: &[u8] = if Suffix::of(&entry.path).format() == Some(Format::JsonLines) { b"\n\0}]" } else { b"\n\0" };
+    entry.size_bytes > 0 && lacks_ending(folder, entry, endings)
 }
 
 /// Whether the file is plain text that stops in the middle of a line, or before its first.
 pub(super) fn ends_within_a_line(folder: &Folder, entry: &FileEntry) -> bool {
+    lacks_ending(folder, entry, b"\n")
+}
+
+fn lacks_ending(folder: &Folder, entry: &FileEntry, endings: &[u8]) -> bool {
     let suffix = Suffix::of(&entry.path);
     let last_byte = || folder.open(entry).ok()?.read(entry.size_bytes.checked_sub(1)?, 1).ok()?.first().copied();
-    suffix.format() != Some(Format::Parquet) && suffix.compression.is_none() && last_byte() != Some(b'\n')
+    suffix.format() != Some(Format::Parquet) && suffix.compression.is_none() && last_byte().is_none_or(|it| !endings.contains(&it))
 }
 
 /// How long ago the file was last written to. A time in the future counts by its distance too, so that none is young for ever.

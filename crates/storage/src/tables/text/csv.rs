@@ -66,8 +66,11 @@ impl CsvParser {
     fn split(&mut self, bytes: &[u8]) -> Result<(), CsvError> {
         self.unquoted.clear();
         self.fields.clear();
-        let (CsvSyntax { delimiter, quoting }, mut at) = (self.syntax, 0);
+        let (CsvSyntax { delimiter, quoting, is_spaced }, mut at) = (self.syntax, 0);
         loop {
+            if is_spaced {
+                at += bytes[at..].iter().take_while(|&&byte| byte == b' ').count();
+            }
             if bytes.get(at) == Some(&b'"') && quoting != CsvQuoting::None {
                 let start = self.unquoted.len();
                 at = self.unquote(bytes, at + 1)?;
@@ -75,7 +78,8 @@ impl CsvParser {
                 at += bytes[at..].iter().take_while(|&&byte| matches!(byte, b' ' | b'\r') && byte != delimiter).count();
             } else {
                 let length = bytes[at..].iter().take_while(|&&byte| byte != delimiter).count();
-                self.fields.push(FieldPlace::InRecord(at..at + length));
+                let kept = if is_spaced { bytes[at..at + length].trim_ascii_end().len() } else { length };
+                self.fields.push(FieldPlace::InRecord(at..at + kept));
                 at += length;
             }
             match bytes.get(at) {

@@ -162,7 +162,7 @@ impl TextDecoder {
 }
 
 impl Dialect {
-    /// Whether a record is data, as opposed to the header, a line above it, or a blank line.
+    /// Whether a record is data, as opposed to the header, a line above it, a blank line, or the footer.
     pub(super) fn is_data(&self, record: &Record) -> bool {
         let is_blank = match (self.csv, &self.style) {
             (None, _) => record.bytes.trim_ascii().is_empty(),
@@ -171,7 +171,8 @@ impl Dialect {
             (_, Some(style)) if self.is_empty_row(record) => !style.keeps_empty_rows,
             _ => record.bytes.iter().all(|&byte| byte == b' '),
         };
-        !is_blank && record.place.start >= self.header_bytes
+        let is_in_footer = self.footer.is_some_and(|it| (record.block_start, record.place.start) >= (it.block_start, it.start));
+        !is_blank && !is_in_footer && record.place.start >= self.header_bytes
     }
 
     /// Whether a line of CSV has delimiters, and otherwise only spaces.

@@ -6,6 +6,7 @@ use firstlight_model::api::TextOptions;
 use super::SHOWN_CHARACTERS;
 use super::inference::InferredType;
 use super::json::{JsonValue, for_each_item, for_each_member};
+use super::lookalikes::{Layouts, Lookalike, lookalike_of};
 use super::number_forms::{is_grouped, is_quantity, number_readings};
 use super::spelling::{date_pattern, is_given_null, is_usual_null};
 use super::sql_forms::is_code;
@@ -33,6 +34,12 @@ pub struct Evidence {
     /// How many values are not meant as text, and how many are.
     values: u64,
     words: u64,
+    /// How many of the `words` look like amounts or times all the same.
+    lookalikes: u64,
+    /// Those of the `values` and the `lookalikes`.
+    layouts: Layouts,
+    /// Whether it has digits that are plainly a code, such as `00501`.
+    has_code: bool,
     /// The first value that only text can hold, and the position of its file.
     stray: Option<(String, usize)>,
 }
@@ -127,6 +134,7 @@ impl Evidence {
     fn observe_by_pattern(&mut self, text: &str, options: &TextOptions) -> bool {
         let pattern = date_pattern(options).filter(|_| text.parse::<i64>().is_err());
         let time = pattern.and_then(|pattern| by_pattern(text, pattern).or_else(|| with_any_zone(text, pattern)));
+        self.layouts.merge(if time.is_some() { Layouts::Several } else { Layouts::None });
         time.map(|time| self.count(InferredType::of(&time), text)).is_some()
     }
 
@@ -136,6 +144,7 @@ impl Evidence {
             return false;
         };
         self.notation.dates &= Conventions::that_read(&readings);
+        self.layouts = Layouts::Several;
         self.count(time, text);
         true
     }
@@ -148,6 +157,7 @@ impl Evidence {
         self.has_point |= text.contains('.');
         self.has_comma |= text.contains(',');
         self.values += 1;
+        self.note_layout(text);
         self.widen(types.map(|its_own| its_own.unwrap_or(either)));
         self.note_if_stray(text);
         true
@@ -155,9 +165,21 @@ impl Evidence {
 
     fn count(&mut self, its_type: InferredType, text: &str) {
         let is_meant_as_text = || is_code(text) || text.parse::<f64>().is_ok() || !is_quantity(text);
-        *if its_type == InferredType::Text && is_meant_as_text() { &mut self.words } else { &mut self.values } += 1;
+        let is_word = its_type == InferredType::Text && is_meant_as_text();
+        *if is_word { &mut self.words } else { &mut self.values } += 1;
+        let lookalike = if its_type == InferredType::Text { lookalike_of(text) } else { Some(Lookalike::Amount) };
+        match lookalike {
+            Some(Lookalike::Amount) => self.note_layout(text),
+            Some(Lookalike::Unsortable) => self.layouts = Layouts::Several,
+            None => self.has_code |= is_code(text) && text.bytes().skip(1).all(|byte| byte.is_ascii_digit()),
+        }
+        self.lookalikes += u64::from(is_word && lookalike.is_some());
         self.widen([its_type; 2]);
         self.note_if_stray(text);
+    }
+
+    fn note_layout(&mut self, text: &str) {
+        if text.starts_with(['-', '−']) { self.layouts = Layouts::Several } else { self.layouts.add(text) }
     }
 
     fn widen(&mut self, types: [InferredType; 2]) {
@@ -179,12 +201,17 @@ impl Evidence {
     }
 
     fn is_plainly_text(&self) -> bool {
-        self.words > self.values + WORDS_LEAD_MAX
+        self.words > self.values + 2 * self.lookalikes + WORDS_LEAD_MAX
     }
 
     /// Records that all of this was seen in the file at this position.
     pub fn set_file(&mut self, file: usize) {
         self.stray.iter_mut().for_each(|(_, its_file)| *its_file = file);
+        match &mut self.nested {
+            Some(Nested::List(items)) => items.set_file(file),
+            Some(Nested::Struct(members)) => members.iter_mut().for_each(|(_, it)| it.set_file(file)),
+            _ => {}
+        }
     }
 
     pub fn merge(&mut self, other: &Evidence) {
@@ -194,6 +221,9 @@ impl Evidence {
         self.has_comma |= other.has_comma;
         self.values += other.values;
         self.words += other.words;
+        self.lookalikes += other.lookalikes;
+        self.layouts.merge(other.layouts);
+        self.has_code |= other.has_code;
         self.stray = self.stray.take().or_else(|| other.stray.clone());
         match (&mut self.nested, &other.nested) {
             (_, None) => {}
@@ -273,6 +303,31 @@ impl Evidence {
     /// Whether the column is text although most of its values are not meant as text.
     pub fn is_text_by_accident(&self) -> bool {
         self.is_text() && self.values > self.words && !self.stray.as_ref().is_some_and(|(text, _)| is_code(text))
+    }
+
+    /// Whether it is text whose letters would order it wrongly, since at least half of it is amounts or times.
+    pub fn is_misordered(&self) -> bool {
+        self.types[0] == InferredType::Text
+            && self.nested.is_none()
+            && self.layouts == Layouts::Several
+            && self.values + 2 * self.lookalikes >= self.words
+            && !self.has_code
+    }
+
+    /// Whether no value has been seen.
+    pub fn is_blank(&self) -> bool {
+        self.values + self.words == 0
+    }
+
+    /// The evidence of each place that is no list or struct, with the `path` that leads to this one continued to it.
+    pub fn leaves(&self, path: Vec<String>) -> Vec<(Vec<String>, &Evidence)> {
+        match self.nested.as_ref().filter(|_| !self.is_text()) {
+            Some(Nested::List(items)) => items.leaves(path),
+            Some(Nested::Struct(members)) => {
+                members.iter().flat_map(|(key, it)| it.leaves(path.iter().chain([key]).cloned().collect())).collect()
+            }
+            _ => vec![(path, self)],
+        }
     }
 
     /// The value that made the column text, and the position of its file. There is none if only files disagree.

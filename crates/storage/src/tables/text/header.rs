@@ -2,7 +2,8 @@
 //!
 //! Invariant: the decision is made for all the files together. The first file's first line is a header if it has a name,
 //! and otherwise a record if it has data, as `first_line.rs` defines them. Whatever that leaves in doubt is reported as
-//! an assumption. If another file contradicts the first, the table is refused. `--header` settles both.
+//! an assumption. If another file contradicts the first, or the line's own looks do (`header_doubts.rs`), the table is
+//! refused. `--header` settles both.
 
 use std::collections::{HashMap, HashSet};
 
@@ -42,6 +43,9 @@ pub fn csv_dialects(listing: &TableFiles, assumptions: &mut Vec<String>) -> Resu
         (None, Some(declared)) => declared_headers(&files, declared, listing.text)?,
         (None, None) => inferred_headers(&files, listing.text)?,
     };
+    if !is_proven {
+        refuse_doubts(&files, has_headers[0])?;
+    }
     assumptions.extend((!is_proven).then(|| files[0].assumption(has_headers[0])));
     assumptions.extend(files.iter().find_map(CsvFile::assumed_title));
 
@@ -90,6 +94,16 @@ pub fn csv_dialects(listing: &TableFiles, assumptions: &mut Vec<String>) -> Resu
     let blank =
         |start: &FileStart| Dialect { csv: Some(start.syntax), header_bytes: start.titles_end, ..Dialect::default() };
     Ok(starts.iter().filter_map(|it| if it.first_end > 0 { dialects.next() } else { Some(blank(it)) }).collect())
+}
+
+/// Fails if the first file's first line does not look like what it was taken for.
+fn refuse_doubts(files: &[CsvFile], has_header: bool) -> Result<(), Failure> {
+    let leader = &files[0];
+    match has_header {
+        true if leader.start.looks.like_record => Err(leader.undecided("has values like those below it")),
+        false if leader.start.looks.like_header => Err(leader.undecided("fits its columns, but looks like their names")),
+        _ => Ok(()),
+    }
 }
 
 /// The number of fields in a table that has neither headers nor a schema.

@@ -6,15 +6,15 @@ use std::ops::Range;
 use arrow::datatypes::{DataType, Field, Schema};
 use firstlight_model::Failure;
 
-use super::SHOWN_CHARACTERS;
 use super::evidence::Evidence;
 use super::header::csv_dialects;
 use super::records::encoding_of;
 use super::spelling::given_notation;
 use super::split::split;
 use super::survey::{TextFile, infer};
+use super::{SHOWN_CHARACTERS, UnorderedText, footer};
 use crate::tables::column_names::{folded, same_name};
-use crate::tables::dialect::{Conventions, Dialect, Notation, Style};
+use crate::tables::dialect::{Conventions, Dialect, Footer, Notation, Style};
 use crate::tables::files::FileEntry;
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::names::Suffix;
@@ -30,7 +30,7 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
         Format::Csv => csv_dialects(listing, &mut assumptions)?,
         _ => vec![Dialect::default(); listing.files.len()],
     };
-    let style = Style { notations: Vec::new(), keeps_empty_rows: listing.text.keep_empty_rows == Some(true) };
+    let style = Style { notations: Vec::new(), keeps_empty_rows: listing.text.keep_empty_rows != Some(false) };
     let unsplit = |(entry, dialect)| TextFile {
         entry,
         dialect: Dialect { style: Some(style.clone()), ..dialect },
@@ -39,11 +39,21 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
     let mut files: Vec<TextFile> = listing.files.iter().zip(dialects).map(unsplit).collect();
     let blocks = in_parallel(&files, |file| blocks_of(listing, file))?;
     files.iter_mut().zip(blocks).for_each(|(file, blocks)| file.blocks = blocks);
+    let footers = in_parallel(&files, |file| footer_of(listing, file))?;
+    files.iter_mut().zip(footers).for_each(|(file, footer)| file.dialect.footer = footer);
+    let padded = files.iter().find(|file| file.dialect.footer.is_some_and(|footer| footer.has_empty_row));
+    assumptions.extend(padded.map(|file| {
+        format!(
+            "Rows at a file's end whose fields are all empty, as in {}, are left out. To count them, give \
+             --keep-empty-rows; --keep-empty-rows=false confirms it.",
+            file.entry.path
+        )
+    }));
 
-    let mut mixed_zones = Vec::new();
+    let (mut mixed_zones, mut unordered_text) = (Vec::new(), Vec::new());
     let (fields, notations) = match listing.declared {
         Some(declared) => (check_declared(listing, declared, &files)?, HashMap::new()),
-        None => infer_columns(listing, &mut files, given, &mut assumptions, &mut mixed_zones)?,
+        None => infer_columns(listing, &mut files, given, &mut assumptions, &mut mixed_zones, &mut unordered_text)?,
     };
     // No value of a declared column was examined, so its `1.200` is a fraction only as long as `9,5` is an error.
     let numbers = match given.numbers {
@@ -70,6 +80,7 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
         dialects: dialects.into_iter().collect(),
         schema_ids: Vec::new(),
         mixed_zones,
+        unordered_text,
     })
 }
 
@@ -80,8 +91,9 @@ fn infer_columns(
     given: Notation,
     assumptions: &mut Vec<String>,
     mixed_zones: &mut Vec<MixedZones>,
+    unordered_text: &mut Vec<UnorderedText>,
 ) -> Result<(Vec<Field>, HashMap<String, Notation>), Failure> {
-    let inferred = infer(listing, files, assumptions)?;
+    let (inferred, is_whole) = infer(listing, files, assumptions)?;
     if inferred.has_variants() {
         let names = files.iter_mut().flat_map(|file| &mut file.dialect.columns);
         names.for_each(|name| *name = inferred.spelling(name).to_owned());
@@ -99,6 +111,14 @@ fn infer_columns(
         let is_mark_open = field.data_type().is_numeric() && usual_mark != notation.numbers;
         assumptions.extend(assumption_about(&name, &evidence, is_mark_open.then_some(notation.numbers), files));
         mixed_zones.extend(evidence.mixes_zones().then(|| MixedZones::of_text(&name)));
+        // A folder's value takes the place of what its files have.
+        if !listing.partitions.iter().any(|it| same_name(it.name(), &name)) {
+            let leaves = evidence.leaves(vec![name.clone()]).into_iter();
+            unordered_text.extend(leaves.filter_map(|(path, leaf)| {
+                let is_unseen = leaf.is_blank() && !is_whole;
+                (is_unseen || leaf.is_misordered()).then(|| UnorderedText { path, why: why_text(leaf, files), is_unseen })
+            }));
+        }
         notations.insert(name, if field.data_type().is_string() { Notation::default() } else { notation });
         fields.push(field);
     }
@@ -144,10 +164,7 @@ fn assumption_about(
 ) -> Option<String> {
     let what = match (files[0].dialect.csv.map(|csv| csv.delimiter), decimal_mark) {
         _ if evidence.is_text_by_accident() => {
-            let cause = match evidence.stray() {
-                Some((value, file)) => format!("{} has {value:?} there", files[*file].entry.path),
-                None => "its values are of several types".to_owned(),
-            };
+            let cause = why_text(evidence, files);
             format!(
                 "is text, and is compared as text, because {cause}. Mend the values, name one that stands for NULL with \
                  --null, or give the type with --schema"
@@ -165,6 +182,21 @@ fn assumption_about(
         _ => return None,
     };
     Some(format!("The column {name:.SHOWN_CHARACTERS$} {what}."))
+}
+
+fn why_text(evidence: &Evidence, files: &[TextFile]) -> String {
+    match evidence.stray() {
+        Some((value, file)) => format!("{} has {value:?} there", files[*file].entry.path),
+        None if evidence.is_blank() => "it is empty in the part of the table that types were inferred from".to_owned(),
+        None => "its values are of several types".to_owned(),
+    }
+}
+
+fn footer_of(listing: &TableFiles, file: &TextFile) -> Result<Option<Footer>, Failure> {
+    match earlier_dialect(listing, file.entry) {
+        Some(it) if (it.csv, it.header_bytes) == (file.dialect.csv, file.dialect.header_bytes) => Ok(it.footer),
+        _ => footer::find(listing, file),
+    }
 }
 
 fn blocks_of(listing: &TableFiles, TextFile { entry, dialect, .. }: &TextFile) -> Result<Vec<Range<u64>>, Failure> {

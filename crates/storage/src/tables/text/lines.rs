@@ -36,6 +36,7 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
         dialects: Dialects::default(),
         schema_ids: Vec::new(),
         mixed_zones: Vec::new(),
+        unordered_text: Vec::new(),
     })
 }
 

@@ -18,14 +18,17 @@ mod evidence;
 mod file_start;
 mod first_line;
 mod flat_json;
+mod footer;
 mod header;
 mod header_agreement;
+mod header_doubts;
 mod inference;
 mod inferred_columns;
 mod inspect;
 mod json;
 mod json_columns;
 pub mod lines;
+mod lookalikes;
 mod number_forms;
 mod records;
 mod rereading;
@@ -37,6 +40,7 @@ mod syntax;
 mod time_forms;
 mod time_patterns;
 mod unknown_members;
+mod unordered;
 
 pub use self::column::cells_of;
 pub use self::decode::open;
@@ -46,6 +50,7 @@ pub use self::json_columns::JsonColumns;
 pub use self::rereading::reread_file;
 pub use self::sql_forms::parse_integer;
 pub use self::time_patterns::TimeReading;
+pub use self::unordered::UnorderedText;
 
 /// The most columns that are inferred, which is as many as a spreadsheet has. It bounds the memory for indexing.
 const COLUMNS_MAX: usize = 16_384;

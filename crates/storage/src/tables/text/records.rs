@@ -55,6 +55,7 @@ pub struct Record<'a> {
     pub bytes: &'a [u8],
     /// The record's range in the decompressed file.
     pub place: Range<u64>,
+    pub block_start: u64,
 }
 
 impl Records {
@@ -95,7 +96,7 @@ impl Records {
     pub fn next(&mut self) -> Result<Option<Record<'_>>, Failure> {
         if let Some(record) = self.rest_of_line.next() {
             self.record = record.into_bytes();
-            return Ok(Some(Record { bytes: &self.record, place: self.line_start..self.position }));
+            return Ok(Some(Record { bytes: &self.record, place: self.line_start..self.position, block_start: self.block_start }));
         }
         self.line_start = self.position;
         self.record.clear();
@@ -121,7 +122,7 @@ impl Records {
         }
         let bytes = self.record.strip_suffix(b"\n").unwrap_or(&self.record);
         let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
-        let record = Record { bytes, place: self.line_start..self.position };
+        let record = Record { bytes, place: self.line_start..self.position, block_start: self.block_start };
         Ok((!self.record.is_empty()).then_some(record))
     }
 
@@ -188,10 +189,12 @@ impl Records {
     }
 }
 
-/// Tracks whether CSV input is inside a quoted field, from the start of a record. Only a field's first byte opens one.
+/// Tracks whether CSV input is inside a quoted field, from the start of a record. Only a field's start opens one.
 pub struct Quotes {
     syntax: CsvSyntax,
     last_byte: u8,
+    /// The same, but for the spaces of a file that is spaced.
+    last_solid_byte: u8,
     is_inside: bool,
     last_quote_closed: bool,
     /// Whether the last byte was a backslash that escapes the next.
@@ -200,7 +203,7 @@ pub struct Quotes {
 
 impl Quotes {
     pub fn new(syntax: CsvSyntax) -> Quotes {
-        Quotes { syntax, last_byte: b'\n', is_inside: false, last_quote_closed: false, is_escaping: false }
+        Quotes { syntax, last_byte: b'\n', last_solid_byte: b'\n', is_inside: false, last_quote_closed: false, is_escaping: false }
     }
 
     pub fn is_inside(&self) -> bool {
@@ -215,6 +218,7 @@ impl Quotes {
             CsvQuoting::None => {}
         }
         self.last_byte = bytes.last().copied().unwrap_or(self.last_byte);
+        self.last_solid_byte = self.last_solid_byte_of(bytes);
     }
 
     fn pass_doubled(&mut self, bytes: &[u8]) {
@@ -223,24 +227,27 @@ impl Quotes {
             // An escaped quote, `""`, closes the field and at once reopens it.
             let is_doubled = before == b'"' && self.last_quote_closed;
             self.last_quote_closed = self.is_inside;
-            self.is_inside = !self.is_inside && (is_doubled || self.starts_field(before));
+            self.is_inside = !self.is_inside && (is_doubled || self.starts_field(&bytes[..at]));
         }
     }
 
     fn pass_backslashed(&mut self, bytes: &[u8]) {
         let mut escaped = self.is_escaping.then_some(0);
         for at in memchr2_iter(b'"', b'\\', bytes) {
-            let before = if at == 0 { self.last_byte } else { bytes[at - 1] };
             match bytes[at] {
                 _ if escaped == Some(at) => {}
-                b'"' => self.is_inside = !self.is_inside && self.starts_field(before),
+                b'"' => self.is_inside = !self.is_inside && self.starts_field(&bytes[..at]),
                 _ => escaped = self.is_inside.then_some(at + 1),
             }
         }
         self.is_escaping = escaped == Some(bytes.len());
     }
 
-    fn starts_field(&self, byte_before: u8) -> bool {
-        byte_before == self.syntax.delimiter || byte_before == b'\n'
+    fn starts_field(&self, before: &[u8]) -> bool {
+        [self.syntax.delimiter, b'\n'].contains(&self.last_solid_byte_of(before))
+    }
+
+    fn last_solid_byte_of(&self, bytes: &[u8]) -> u8 {
+        bytes.iter().copied().rfind(|&byte| byte != b' ' || !self.syntax.is_spaced).unwrap_or(self.last_solid_byte)
     }
 }

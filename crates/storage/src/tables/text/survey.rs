@@ -15,9 +15,14 @@ use super::records::Records;
 use crate::tables::dialect::Dialect;
 use crate::tables::files::FileEntry;
 use crate::tables::inspection::{TableFiles, in_parallel};
+use crate::tables::names::is_part_of_an_output;
 
 /// Types are inferred from about this many blocks' worth of text, spread over the table. A smaller one is read whole.
 const SAMPLED_BLOCKS: u64 = 64;
+
+/// If those leave a column blank, so much is read of each of so many other files, from the last.
+const START_BYTES: u64 = 48 << 10;
+const STARTS_MAX: usize = 256;
 
 pub struct TextFile<'a> {
     pub entry: &'a FileEntry,
@@ -32,38 +37,33 @@ struct Surveyed {
     /// A file's first bad record, to explain the failure if the table turns out to have no good ones.
     first_bad_record: Option<Failure>,
     has_empty_row: bool,
-    ends_in_totals: bool,
+    /// Whether some of the block was left unread.
+    is_cut_short: bool,
 }
 
-/// Surveys a systematic sample of blocks. Lines that may or may not be records are added to `assumptions`.
+/// Surveys a systematic sample of blocks, and says whether that was the whole table. Lines that may or may not be records
+/// are added to `assumptions`.
 pub fn infer(
     listing: &TableFiles,
     files: &[TextFile],
     assumptions: &mut Vec<String>,
-) -> Result<InferredColumns, Failure> {
+) -> Result<(InferredColumns, bool), Failure> {
     let budget_bytes = SAMPLED_BLOCKS * listing.sizes.text_bytes;
     let blocks = files.iter().enumerate().flat_map(|(place, file)| file.blocks.iter().map(move |block| (place, block)));
     // A large compressed file counts as one ordinary block, so that the sample takes in many such files.
     let bytes = blocks.clone().map(|(_, block)| (block.end - block.start).min(listing.sizes.text_bytes));
     let stride = bytes.sum::<u64>().div_ceil(budget_bytes).max(1);
-    let sample: Vec<_> = blocks.step_by(stride as usize).collect();
+    let mut sample: Vec<_> = blocks.step_by(stride as usize).collect();
     // This limit affects only compressed files, whose blocks can be of any length.
     let limit_bytes = (budget_bytes / sample.len().max(1) as u64).max(2 * listing.sizes.text_bytes);
-    let sampled = in_parallel(&sample, |&(file, block)| {
-        let mut surveyed = survey_block(listing, &files[file], block, limit_bytes)?;
-        surveyed.columns.set_file(file);
-        Ok(surveyed)
-    })?;
-    let file_that = |shows: fn(&Surveyed) -> bool| Some(&files[sample[sampled.iter().position(shows)?].0].entry.path);
-    if let Some(path) = file_that(|it| it.has_empty_row).filter(|_| listing.text.keep_empty_rows.is_none()) {
-        assumptions.push(format!(
-            "Rows whose fields are all empty, as in {path}, are left out. To count them, give --keep-empty-rows; \
-             --keep-empty-rows=false confirms it."
-        ));
-    }
-    if let Some(path) = file_that(|it| it.ends_in_totals) {
-        assumptions.push(format!("The last line of {path} is read as a record. If it is a row of totals, delete it."));
-    }
+    let survey = |blocks: &[(usize, &Range<u64>)], limit_bytes| {
+        in_parallel(blocks, |&(file, block)| {
+            let mut surveyed = survey_block(listing, &files[file], block, limit_bytes)?;
+            surveyed.columns.set_file(file);
+            Ok(surveyed)
+        })
+    };
+    let mut sampled = survey(&sample, limit_bytes)?;
 
     let mut guesses = InferredColumns::default();
     // Register the headers' columns first, so that they keep their order.
@@ -73,14 +73,36 @@ pub fn infer(
     if guesses.has_variants() {
         files.iter().for_each(|file| guesses.occur_together(&file.dialect.columns));
     }
-    for block in &sampled {
-        guesses.merge(&block.columns);
-        check_width(&guesses)?;
+    merge(&mut guesses, &sampled)?;
+    if stride > 1 && guesses.unified().iter().any(|(_, evidence)| evidence.is_blank()) {
+        let is_unread = |(place, _): &(usize, _)| sample.binary_search_by_key(place, |(file, _)| *file).is_err();
+        let starts = files.iter().enumerate().rev().filter_map(|(place, file)| Some((place, file.blocks.first()?)));
+        let starts = Vec::from_iter(starts.filter(is_unread).take(STARTS_MAX));
+        let more = survey(&starts, START_BYTES)?;
+        merge(&mut guesses, &more)?;
+        sample.extend(starts);
+        sampled.extend(more);
     }
+    let with_empty_row = sample.iter().zip(&sampled).filter(|(_, it)| it.has_empty_row);
+    let with_empty_row = with_empty_row.map(|(it, _)| &files[it.0].entry.path).find(|it| !is_part_of_an_output(it));
+    if let Some(path) = with_empty_row.filter(|_| listing.text.keep_empty_rows.is_none()) {
+        assumptions.push(format!(
+            "Rows between records whose fields are all empty, as in {path}, count as records. To leave them out, give \
+             --keep-empty-rows=false; --keep-empty-rows confirms it."
+        ));
+    }
+    let is_whole = stride == 1 && !sampled.iter().any(|block| block.is_cut_short);
     match sampled.into_iter().find_map(|block| block.first_bad_record) {
         Some(bad_record) if guesses.is_empty() => Err(bad_record),
-        _ => Ok(guesses),
+        _ => Ok((guesses, is_whole)),
     }
+}
+
+fn merge(guesses: &mut InferredColumns, blocks: &[Surveyed]) -> Result<(), Failure> {
+    blocks.iter().try_for_each(|block| {
+        guesses.merge(&block.columns);
+        check_width(guesses)
+    })
 }
 
 fn check_width(guesses: &InferredColumns) -> Result<(), Failure> {
@@ -115,15 +137,18 @@ fn survey_block(
     let mut records = Records::open(&listing.folder.open(entry)?, block.clone(), dialect.csv, listing.text)?;
     let mut csv = dialect.csv.map(CsvParser::new);
     let (mut surveyed, mut by_field) = (Surveyed::default(), vec![Evidence::default(); dialect.columns.len()]);
-    while let Some(record) = records.next()?.filter(|record| record.place.start - block.start < limit_bytes) {
+    while let Some(record) = records.next()? {
+        if record.place.start - block.start >= limit_bytes {
+            surveyed.is_cut_short = true;
+            break;
+        }
         if !dialect.is_data(&record) {
-            surveyed.has_empty_row |= record.place.start >= dialect.header_bytes && dialect.is_empty_row(&record);
             continue;
         }
+        surveyed.has_empty_row |= dialect.is_empty_row(&record);
         if let Some(csv) = &mut csv {
             let fields = csv.fields(&record).ok().filter(|fields| fields.len() == by_field.len());
-            let mut fields = fields.into_iter().flatten().map(Option::unwrap_or_default).peekable();
-            surveyed.ends_in_totals = block.end == entry.size_bytes && fields.peek().is_some_and(|it| is_total(it));
+            let fields = fields.into_iter().flatten().map(Option::unwrap_or_default);
             by_field.iter_mut().zip(fields).for_each(|(evidence, text)| evidence.observe_field(text, listing.text));
             continue;
         }
@@ -138,8 +163,4 @@ fn survey_block(
     }
     dialect.columns.iter().zip(by_field).for_each(|(name, evidence)| *surveyed.columns.column(name) = evidence);
     Ok(surveyed)
-}
-
-fn is_total(label: &str) -> bool {
-    ["total", "totals", "grand total"].iter().any(|word| word.eq_ignore_ascii_case(label.trim_end_matches(':')))
 }

@@ -144,7 +144,10 @@ fn with_best_quoting(
     names: &[&String],
     delimiter: u8,
 ) -> Result<FileStart, Failure> {
-    let read = |quoting| FileStart::read(file, CsvSyntax { delimiter, quoting }, names, listing.text);
+    let read = |quoting| {
+        let read = |is_spaced| FileStart::read(file, CsvSyntax { delimiter, quoting, is_spaced }, names, listing.text);
+        read(false).and_then(|start| if start.looks_spaced { read(true) } else { Ok(start) })
+    };
     if let Some(quoting) = listing.csv.quoting {
         return read(quoting);
     }

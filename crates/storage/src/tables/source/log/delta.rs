@@ -130,7 +130,7 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
     let mirrors = configuration.metadata().configuration().get("delta.universalFormat.enabledFormats");
     let is_mirrored = mirrors.is_some_and(|formats| formats.contains("iceberg"));
     let deletes = Box::new(DeletionVectors { log, by_file });
-    Ok(Commit { name: snapshot.version().to_string(), state, polled_files: 0, is_mirrored, root, files, deletes })
+    Ok(Commit { name: snapshot.version().to_string(), state, is_mirrored, root, files, deletes })
 }
 
 impl Log {

@@ -48,8 +48,6 @@ struct Commit {
     /// What the format's own tools call it.
     name: String,
     state: SourceState,
-    /// How many files a poll lists.
-    polled_files: usize,
     /// Whether its writers keep a copy of it in the other format, as Delta's UniForm does.
     is_mirrored: bool,
     root: Root,
@@ -151,7 +149,7 @@ impl LogSource {
     }
 
     fn try_snapshot(&self, previous: Option<&Table>) -> Result<Snapshot, Failure> {
-        let Commit { name, state, polled_files, is_mirrored, root, files, deletes } = self.read()?;
+        let Commit { name, state, is_mirrored, root, files, deletes } = self.read()?;
         let second_log = SecondLog::beside(self)?;
         let state = second_log.as_ref().map_or(state, |second| second.state_with(state));
         let previous = previous.filter(|previous| {
@@ -163,7 +161,7 @@ impl LogSource {
             second_log.check_agrees(&entries)?;
         }
         // A poll lists no data file, but a query that finds a change must wait for the new version.
-        let is_cheap_to_poll = entries.len().max(polled_files) <= CHEAP_FILES_MAX;
+        let is_cheap_to_poll = entries.len() <= CHEAP_FILES_MAX;
         let table = root.index(&self.definition, entries, previous)?;
         Ok(Snapshot { table, commit: Some(name), state: Some(state), is_cheap_to_poll, warnings: Vec::new() })
     }

@@ -4,6 +4,7 @@
 //! The newer log is not always the owner's, since a mirror is written after its source.
 
 use firstlight_model::Failure;
+use firstlight_model::api::TableDefinition;
 
 use super::{Commit, LogSource, delta, digest, iceberg, places, refusal};
 use crate::tables::files::FileEntry;
@@ -34,7 +35,9 @@ impl SecondLog {
             _ => return Ok(None),
         };
         files.sort_unstable();
-        let source = LogSource { format, definition: first.definition.clone() };
+        // This log can only confirm the first, so a commit that failed cannot be read from it.
+        let definition = TableDefinition { newest_metadata: true, ..first.definition.clone() };
+        let source = LogSource { format, definition };
         Ok((!files.is_empty()).then(|| SecondLog { source, listed: digest(&files) }))
     }
 

@@ -1,7 +1,7 @@
 //! Finds an Iceberg table's current metadata.
 //!
-//! Only its catalog knows that for certain. By the table's root, it is the metadata file with the highest number, and the
-//! table is refused if the folder shows that this may be wrong.
+//! Only its catalog knows that for certain. By the table's root, it is the metadata file with the highest number, if that
+//! file's name, a hint or the user says so. Even then the table is refused if the folder shows that this may be wrong.
 
 use std::collections::HashMap;
 use std::io::Read;
@@ -9,6 +9,7 @@ use std::io::Read;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_model::Failure;
+use firstlight_model::api::TableDefinition;
 use flate2::read::MultiGzDecoder;
 use iceberg::spec::{MetadataLog, SnapshotReference, TableMetadata};
 use serde::Deserialize;
@@ -29,7 +30,6 @@ pub(super) struct Metadata {
     /// Where the table is now, which is not where `table` says if it has been moved.
     pub root: String,
     pub state: SourceState,
-    pub polled_files: usize,
 }
 
 /// The parts of a metadata file that are wanted by themselves, or that [`TableMetadata`] keeps private.
@@ -69,22 +69,28 @@ pub fn poll(path: &str) -> Result<SourceState, Failure> {
 }
 
 impl Metadata {
-    pub fn load(path: &str) -> Result<Metadata, Failure> {
+    pub fn load(definition: &TableDefinition) -> Result<Metadata, Failure> {
+        let path = &definition.path;
         if let Some(name) = path.strip_prefix(rest::SCHEME) {
             let loaded = rest::load_table(name)?;
             return Metadata::parse(path, loaded.metadata.get().as_bytes(), loaded.state());
         }
         let listing = Listing::of(path)?;
-        let (latest, json) = listing.read_latest(path)?;
-        Ok(Metadata { polled_files: listing.0.len(), ..Metadata::parse(latest, &json, listing.state())? })
+        let names_commit = definition.snapshot.as_ref().is_some_and(|name| name.parse::<i64>().is_ok());
+        let needs_proof = !(definition.newest_metadata || names_commit || is_named_directly(path));
+        let (latest, json) = listing.read_latest(path, needs_proof)?;
+        Metadata::parse(latest, &json, listing.state())
     }
 
     fn parse(place: &str, json: &[u8], state: SourceState) -> Result<Metadata, Failure> {
         let (table, outline): (TableMetadata, Outline) = (parse_table(place, json)?, parse(place, json)?);
         let branches = outline.refs.into_iter().flatten().filter(|(_, it)| it.is_branch()).map(|(name, _)| name);
         let found_in = place.rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix(FOLDER)?.strip_suffix('/'));
-        let root = places::of_uri(found_in.unwrap_or(table.location()));
-        Ok(Metadata { table, branches: branches.collect(), root, state, polled_files: 0 })
+        // Metadata that is kept away from its table does not show where that is.
+        let usual_folder = places::of_uri(&format!("{}/{FOLDER}", table.location()));
+        let is_in_table = table.properties().get("write.metadata.path").is_none_or(|it| places::of_uri(it) == usual_folder);
+        let root = places::of_uri(found_in.filter(|_| is_in_table).unwrap_or(table.location()));
+        Ok(Metadata { table, branches: branches.collect(), root, state })
     }
 }
 
@@ -111,7 +117,7 @@ impl Listing {
     }
 
     /// The place and the contents of the current metadata file.
-    fn read_latest(&self, root: &str) -> Result<(&str, Bytes), Failure> {
+    fn read_latest(&self, root: &str, needs_proof: bool) -> Result<(&str, Bytes), Failure> {
         let (latest, earlier) = self.0.split_last().ok_or_else(|| refusal(root, "its metadata files are gone"))?;
         let ambiguous = |rival: &MetadataFile| {
             let advice = format!("name the table as {}NAMESPACE.TABLE, or give one of them as its path", rest::SCHEME);
@@ -124,7 +130,8 @@ impl Listing {
         if let Some(rival) = earlier.last().filter(|rival| rival.number == latest.number) {
             return Err(ambiguous(rival));
         }
-        if let Some(rival) = self.hinted(root, latest)?.filter(|&hinted| hinted != latest) {
+        let hinted = self.hinted(root, latest)?;
+        if let Some(rival) = hinted.filter(|&hinted| hinted != latest) {
             return Err(ambiguous(rival));
         }
         // A table that is dropped and created again in the same place counts from zero. One that its catalog has set back
@@ -141,14 +148,25 @@ impl Listing {
                 return Err(ambiguous(rival));
             }
         }
+        if needs_proof && hinted.is_none() && !latest.is_committed_by_name() {
+            return Err(refusal(
+                root,
+                format!(
+                    "only its catalog knows whether {} was committed: name the table as {}NAMESPACE.TABLE, give the path \
+                     of its current metadata file, or give --newest-metadata (`newest_metadata` in Python and HTTP), \
+                     which follows the newest file even if its commit failed",
+                    latest.place,
+                    rest::SCHEME
+                ),
+            ));
+        }
         Ok((&latest.place, json))
     }
 
-    /// The file that the table's hint names, by its number or its name. With no catalog, a file is committed by getting
-    /// a name such as `v7`, so there the hint can only lag.
+    /// The file that the table's hint names, by its number or its name. Where names commit, it can only lag.
     fn hinted(&self, root: &str, latest: &MetadataFile) -> Result<Option<&MetadataFile>, Failure> {
         let place = places::join(root, &format!("{FOLDER}/{HINT}"));
-        if latest.name().starts_with('v') || self.0.len() == 1 || places::look_up(&place)?.is_none() {
+        if latest.is_committed_by_name() || is_named_directly(root) || places::look_up(&place)?.is_none() {
             return Ok(None);
         }
         let bytes = places::read(&place)?;
@@ -161,6 +179,11 @@ impl Listing {
 impl MetadataFile {
     fn name(&self) -> &str {
         self.place.rsplit('/').next().unwrap_or_default()
+    }
+
+    /// With no catalog, a file is committed by getting a name such as `v7`.
+    fn is_committed_by_name(&self) -> bool {
+        self.name().starts_with('v')
     }
 
     fn is_draft(&self) -> bool {

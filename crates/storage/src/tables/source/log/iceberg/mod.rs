@@ -26,12 +26,12 @@ pub(super) use self::metadata::{FOLDER as LOG_FOLDER, is_named_directly, is_root
 use super::{Commit, DataFile, refusal};
 
 pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
-    let metadata = Metadata::load(&definition.path)?;
+    let metadata = Metadata::load(definition)?;
     let (snapshot, schema) = match &definition.snapshot {
         Some(name) => named_snapshot(&metadata, name).map(|(snapshot, schema)| (Some(snapshot), schema))?,
         None => (metadata.table.current_snapshot().cloned(), metadata.table.current_schema().clone()),
     };
-    let Metadata { state, polled_files, .. } = metadata;
+    let state = metadata.state;
     let files = Files::new(metadata, schema)?;
     let root = files.root_with(files.schema.as_struct().fields())?;
     let entries = snapshot.as_ref().map_or(Ok(Vec::new()), |snapshot| files.entries_of(snapshot))?;
@@ -50,7 +50,6 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
         is_mirrored: false,
         name,
         state,
-        polled_files,
         root,
         files: files.collect(),
         deletes: Box::new(deletes),

@@ -1,0 +1,180 @@
+//! Finds the lines at the end of a CSV file that are no records: a spreadsheet's empty rows, and a line of totals.
+//!
+//! Invariant: a line is taken for totals only if it is called so, and has the sum of a column. The user then decides.
+
+use std::ops::Range;
+
+use firstlight_model::Failure;
+
+use super::csv::CsvParser;
+use super::number_forms::number_readings;
+use super::records::{Record, Records};
+use super::survey::TextFile;
+use crate::tables::dialect::{CsvSyntax, Footer};
+use crate::tables::files::OpenFile;
+use crate::tables::inspection::TableFiles;
+use crate::tables::names::{Suffix, is_part_of_an_output};
+
+/// So much of a plain file's end shows that most files have no footer.
+const TAIL_BYTES: u64 = 8 << 10;
+
+/// A compressed file's end can be reached only through all of it, which is done up to this size.
+const COMPRESSED_BYTES_MAX: u64 = 4 << 20;
+
+const TOTAL_WORDS: [&str; 14] = [
+    "total", "totals", "subtotal", "sum", "totale", "totaal", "totalt", "summe", "gesamt", "gesamtergebnis", "summa",
+    "suma", "итого", "合計",
+];
+
+/// A file's last record that is not empty.
+struct LastRecord {
+    /// A footer that starts with it.
+    place: Footer,
+    /// None if it is bad.
+    fields: Vec<String>,
+}
+
+/// The numbers of one column, as one decimal mark reads them.
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    total: f64,
+    count: u64,
+}
+
+struct Search<'a> {
+    listing: &'a TableFiles<'a>,
+    file: &'a TextFile<'a>,
+    opened: OpenFile,
+    syntax: CsvSyntax,
+}
+
+/// The footer of a `file` whose dialect has none yet. Fails on a line of totals, unless an option says what it is.
+pub fn find(listing: &TableFiles, file: &TextFile) -> Result<Option<Footer>, Failure> {
+    let TextFile { entry, dialect, .. } = file;
+    let (options, is_part) = (listing.text, is_part_of_an_output(&entry.path));
+    let keeps_empty_rows = options.keep_empty_rows.unwrap_or(is_part);
+    let keeps_totals = options.keep_totals.unwrap_or(is_part);
+    let is_compressed = Suffix::of(&entry.path).compression.is_some();
+    let is_wanted = dialect.columns.len() > 1 && !(keeps_empty_rows && keeps_totals);
+    let Some(syntax) = dialect.csv.filter(|_| is_wanted && (!is_compressed || entry.size_bytes <= COMPRESSED_BYTES_MAX))
+    else {
+        return Ok(None);
+    };
+    let search = Search { listing, file, opened: listing.folder.open(entry)?, syntax };
+    if !is_compressed && options.encoding.is_none() && search.ends_plainly()? {
+        return Ok(None);
+    }
+    let (last, padding) = unless_bad(search.ending())?;
+    let totals = match last.filter(|last| !keeps_totals && last.fields.iter().any(|it| calls_it_a_total(it))) {
+        Some(last) if unless_bad(search.has_a_sum(&last))? => last,
+        _ => return Ok(padding.filter(|_| !keeps_empty_rows)),
+    };
+    if options.keep_totals.is_none() {
+        return Err(Failure::Permanent(format!(
+            "the last line of {} has the totals of the others, so sums would be doubled: leave it out with \
+             --keep-totals=false, or give --keep-totals if it is a record",
+            entry.path
+        )));
+    }
+    Ok(Some(totals.place))
+}
+
+/// A file that cannot be read to its end is left for a query to report.
+fn unless_bad<T: Default>(outcome: Result<T, Failure>) -> Result<T, Failure> {
+    match outcome {
+        Err(failure) if failure.is_retryable() || failure.may_be_of_changed_source() => Err(failure),
+        outcome => Ok(outcome.unwrap_or_default()),
+    }
+}
+
+fn calls_it_a_total(text: &str) -> bool {
+    text.to_lowercase().split(|letter: char| !letter.is_alphabetic()).any(|word| TOTAL_WORDS.contains(&word))
+}
+
+/// An amount without its currency or unit, as each decimal mark reads it.
+fn amounts(text: &str) -> [Option<String>; 2] {
+    let is_no_digit = |letter: char| !letter.is_ascii_digit();
+    let before = &text[..text.len() - text.trim_start_matches(is_no_digit).len()];
+    let sign = if before.contains(['-', '−', '(']) { "-" } else { "" };
+    number_readings(&format!("{sign}{}", text.trim_matches(is_no_digit).replace(' ', "")))
+}
+
+impl Search<'_> {
+    /// Whether the last line is seen to be neither empty nor called a total.
+    fn ends_plainly(&self) -> Result<bool, Failure> {
+        let size = self.file.entry.size_bytes;
+        let start = size.saturating_sub(TAIL_BYTES);
+        let tail = self.opened.read(start, (size - start) as usize).map_err(|error| self.opened.failure(error))?;
+        let (tail, delimiter) = (String::from_utf8_lossy(&tail), char::from(self.syntax.delimiter));
+        let line = tail.trim_end_matches(|it| it != delimiter && " \r\n".contains(it)).rsplit_once('\n');
+        Ok(line.is_some_and(|(_, line)| line.contains(|it| it != ' ' && it != delimiter) && !calls_it_a_total(line)))
+    }
+
+    /// The last record that is not empty, and the empty rows after it.
+    fn ending(&self) -> Result<(Option<LastRecord>, Option<Footer>), Failure> {
+        let (mut padding, mut bytes) = (None, Vec::new());
+        for block in self.file.blocks.iter().rev() {
+            let (mut last, mut first_empty) = (None, None);
+            self.for_each_record(block, |record, place| {
+                if self.file.dialect.is_empty_row(record) {
+                    first_empty.get_or_insert(Footer { has_empty_row: true, ..place });
+                } else {
+                    (last, first_empty) = (Some(place), None);
+                    record.bytes.clone_into(&mut bytes);
+                }
+            })?;
+            padding = first_empty.or(padding);
+            let Some(place) = last else { continue };
+            let (mut csv, record) = (CsvParser::new(self.syntax), Record { bytes: &bytes, place: 0..0, block_start: 0 });
+            let fields = csv.fields(&record).into_iter().flatten().map(|it| it.unwrap_or_default().to_owned()).collect();
+            return Ok((Some(LastRecord { place, fields }), padding));
+        }
+        Ok((None, padding))
+    }
+
+    /// Whether some number of the `last` record, other than zero, is the sum of those above it.
+    fn has_a_sum(&self, last: &LastRecord) -> Result<bool, Failure> {
+        let totals = Vec::from_iter(last.fields.iter().map(|text| amounts(text)));
+        let (mut csv, mut sums, mut records) = (CsvParser::new(self.syntax), vec![[Sum::default(); 2]; totals.len()], 0);
+        for block in &self.file.blocks {
+            self.for_each_record(block, |record, place| {
+                let fields = csv.fields(record).ok().filter(|_| place != last.place);
+                records += u64::from(fields.is_some());
+                for ((text, sums), totals) in fields.into_iter().flatten().zip(&mut sums).zip(&totals) {
+                    let Some(text) = text.filter(|_| totals.iter().any(Option::is_some)) else { continue };
+                    sums.iter_mut().zip(amounts(text)).for_each(|(sum, amount)| sum.add(amount));
+                }
+            })?;
+        }
+        // A record may well repeat a number of just one other, unless it is called nothing but a total.
+        let is_plainly_called = last.fields.iter().any(|it| TOTAL_WORDS.contains(&it.to_lowercase().as_str()));
+        let count_min = if records == 1 && is_plainly_called { 1 } else { 2 };
+        let mut pairs = sums.as_flattened().iter().zip(totals.as_flattened());
+        Ok(pairs.any(|(sum, total)| sum.count >= count_min && total.as_ref().is_some_and(|it| sum.is_shown_as(it))))
+    }
+
+    fn for_each_record(&self, block: &Range<u64>, mut take: impl FnMut(&Record, Footer)) -> Result<(), Failure> {
+        let mut records = Records::open(&self.opened, block.clone(), Some(self.syntax), self.listing.text)?;
+        while let Some(record) = records.next()? {
+            if self.file.dialect.is_data(&record) {
+                take(&record, Footer { block_start: block.start, start: record.place.start, has_empty_row: false });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Sum {
+    fn add(&mut self, amount: Option<String>) {
+        if let Some(amount) = amount.and_then(|it| it.parse::<f64>().ok()) {
+            *self = Sum { total: self.total + amount, count: self.count + 1 };
+        }
+    }
+
+    /// A spreadsheet adds up fractions before it rounds them, and the errors of so many grow as their root.
+    fn is_shown_as(&self, total: &str) -> bool {
+        let last_digit = total.split_once('.').map_or(0.0, |(_, fraction)| 0.1_f64.powi(fraction.len() as i32));
+        let slack = last_digit * (self.count as f64).sqrt() + self.total.abs() * 1e-12;
+        total.parse::<f64>().is_ok_and(|total| total.abs() > slack && (total - self.total).abs() <= slack)
+    }
+}
