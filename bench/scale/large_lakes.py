@@ -62,7 +62,10 @@ def cost(cluster: Cluster, step: Callable[[], object]) -> str:
 
 def measure(cluster: Cluster, path: Path, add_one_file: Callable[[], object], files: int) -> list[str]:
     check = partial(cluster.run, "table", "wait", "t")
-    costs = [cost(cluster, lambda: cluster.add_table("t", path, check_every="1h", newest_metadata=True)), cost(cluster, check)]
+    costs = [
+        cost(cluster, lambda: cluster.add_table("t", path, check_every="1h", newest_metadata=True)),
+        cost(cluster, check),
+    ]
     add_one_file()
     costs.append(cost(cluster, check))
     peak = megabytes([max(peak_memory_bytes(node.pid) for node in cluster.nodes)])

@@ -31,7 +31,7 @@ def beside_a_growing_file(folder: Path, offset: str) -> None:
         nodes.firstlight.run("table", "add", "charges", table, sample="off", cluster=api.url)
 
         def write() -> None:
-            """Each write ends within a line, as a full buffer does. So the outcome is the same however long it pauses."""
+            """Each write ends within a line, as a full buffer does. So no pause can change the outcome."""
             for _ in range(20):
                 time.sleep(0.25)
                 file.write(b"00\n10")
@@ -46,6 +46,26 @@ def beside_a_growing_file(folder: Path, offset: str) -> None:
         for end in exact:
             shown = json.dumps([end["rows"], end.get("warnings")])
             assert end["rows"] == [{"n": 1, "least": 1000}], f"an exact answer has part of a file: {shown}"
+
+
+@pytest.mark.parametrize("offset", ["+2h", "-2h"])
+def test_a_new_file_is_watched_for_a_second_whatever_the_nodes_clock_says(tmp_path, offset):
+    run_in_sandbox(beside_a_new_file, tmp_path, offset)
+
+
+def beside_a_new_file(folder: Path, offset: str) -> None:
+    """Only its growth shows the writer of whole lines. A busy machine can only lengthen the time that is demanded."""
+    (table := folder / "table").mkdir()
+    sandbox.run("mount", "-t", "ramfs", "table", table)
+    (table / "old.csv").write_text("cents\n1000\n")
+    with Nodes(folder) as nodes:
+        api = nodes.start("a", wrong_clock(offset) | TRUE_FILES)
+        nodes.firstlight.run("table", "add", "charges", table, sample="off", cluster=api.url)
+        began = time.monotonic()
+        (table / ".new.csv").write_text("cents\n1000\n")
+        (table / ".new.csv").rename(table / "new.csv")
+        assert api.run("SELECT count(*) AS n FROM charges")[-1]["rows"] == [{"n": 2}]
+        assert time.monotonic() - began >= 1
 
 
 @pytest.mark.parametrize(

@@ -165,6 +165,23 @@ def test_headers_and_delimiters_are_decided_for_the_whole_table(tmp_path, files,
         ({"0.csv": "1;1,5\n2;2,5\n"}, None, "delimiter", ";", 2),
         ({"0.tsv": 'id\tnote\n1\t"Fragile" goods\n2\t"open\n3\tx\n'}, None, "quoting", "none", 3),
         ({"0.csv": "id,note\n" + "1,x\n" * 50_000 + '2,"5\\" pipe"\n'}, None, "quoting", "backslash", 50_001),
+        ({"0.csv": "D7,in\nD12,out\n"}, None, "header", "none", 2),
+        ({"0.csv": "ann@example.org,Leeds\nb.o.b@example.com,York\n"}, None, "header", "none", 2),
+        ({"0.csv": "depot,2024\nA,1\n"}, None, "header", "all", 1),
+        ({"0.csv": "depot,1,2,3\nA,7,5,9\n"}, None, "header", "all", 1),
+        ({"0.csv": "0,1\n0.5,0.25\n"}, None, "header", "all", 1),
+        ({"0.csv": "depot,2024,2025\nA,1,2\n"}, None, "header", "all", 1),
+        ({"0.csv": "Site,Kind\nA,in\n", "1.csv": "Site,Kind\nB,out\n"}, "t=a TEXT, b TEXT", "header", "all", 2),
+        ({"0.csv": "depot,10,20,50\nA,1,7,3\n"}, None, "header", "all", 1),
+        ({"0.csv": "depot,10,50\nA,1,7\n"}, "t=depot TEXT, small INT, large INT", "header", "all", 1),
+        ({"0.csv": "Name,10,50\nAnn,1,7\n", "1.csv": "Name,10,50\nBob,2,3\n"}, None, "header", "all", 2),
+        ({"0.csv": "Site,Kind\nA,in\n"}, "t=a TEXT, b TEXT", "header", "all", 1),
+        ({"0.csv": "Name,10,20,50\nAnn,1,7,3\n"}, None, "header", "all", 1),
+        ({"0.csv": "Name,0.5,2.5,5.0\nAnn,1.0,7.0,2.0\nBob,,3.0,4.0\n"}, None, "header", "all", 2),
+        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n", "1.csv": "Name,5,20,50\nBob,3,2,4\n"}, None, "header", "all", 2),
+        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n"}, "t=who TEXT, s INT, m INT, l INT", "header", "all", 1),
+        ({"0.csv": "Name,10,50\nAnn,7,1\n"}, None, "header", "all", 1),
+        ({"0.csv": "Name,City\nAnn,York\n"}, "t=a TEXT, b TEXT", "header", "all", 1),
     ],
 )
 def test_what_cannot_be_told_is_refused_with_the_option_that_settles_it(tmp_path, files, schema, option, value, rows):
@@ -228,7 +245,7 @@ def test_csv_as_pandas_writes_it(tmp_path, columns):
 )
 def test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record_in_silence(tmp_path, frame):
     frame.to_csv(tmp_path / "a.csv")
-    assert "--header all" in rows_and_warnings(tmp_path, ALL)[1]
+    assert "--header all" in refusal(tmp_path)
     assert_right(tmp_path, "SELECT count(*) FROM t", [(2,)], header="all")
 
 
@@ -239,29 +256,12 @@ def test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record_in_s
         ({SPARK(0): "A,in\nB,out\n"}, None, "none", 2),
         ({"0.csv": "A,NA\nB,2\n"}, None, "none", 2),
         ({SPARK(0): "A,in\n", SPARK(1): "A,in\n"}, None, "none", 2),
-        ({"0.csv": "D7,in\nD12,out\n"}, None, "none", 2),
         ({"0.csv": "05/01/2026,Ann\n06/01/2026,Bob\n"}, None, "none", 2),
-        ({"0.csv": "ann@example.org,Leeds\nb.o.b@example.com,York\n"}, None, "none", 2),
         ({"0.csv": "depot,2024\nA,open\nB,shut\n"}, None, "all", 2),
-        ({"0.csv": "depot,2024\nA,1\n"}, None, "all", 1),
-        ({"0.csv": "depot,1,2,3\nA,7,5,9\n"}, None, "all", 1),
-        ({"0.csv": "0,1\n0.5,0.25\n"}, None, "all", 1),
-        ({"0.csv": "depot,2024,2025\nA,1,2\n"}, None, "all", 1),
-        ({"0.csv": "Site,Kind\nA,in\n", "1.csv": "Site,Kind\nB,out\n"}, "t=a TEXT, b TEXT", "all", 2),
-        ({"0.csv": "depot,10,20,50\nA,1,7,3\n"}, None, "all", 1),
-        ({"0.csv": "depot,10,50\nA,1,7\n"}, "t=depot TEXT, small INT, large INT", "all", 1),
-        ({"0.csv": "Name,10,50\nAnn,1,7\n", "1.csv": "Name,10,50\nBob,2,3\n"}, None, "all", 2),
-        ({"0.csv": "Site,Kind\nA,in\n"}, "t=a TEXT, b TEXT", "all", 1),
-        ({"0.csv": "Name,10,20,50\nAnn,1,7,3\n"}, None, "all", 1),
-        ({"0.csv": "Name,0.5,2.5,5.0\nAnn,1.0,7.0,2.0\nBob,,3.0,4.0\n"}, None, "all", 2),
-        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n", "1.csv": "Name,5,20,50\nBob,3,2,4\n"}, None, "all", 2),
-        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n"}, "t=who TEXT, s INT, m INT, l INT", "all", 1),
         ({"0.csv": "Ann,unknown\nBob,3\n"}, None, "none", 2),
         ({"0.csv": "Ann,#DIV/0!\nBob,3\n"}, None, "none", 2),
         ({"0.csv": "NA,Ann\n3,Bob\n"}, None, "none", 2),
         ({"0.csv": "Ann,Leeds\nBob,York\n"}, None, "none", 2),
-        ({"0.csv": "Name,10,50\nAnn,7,1\n"}, None, "all", 1),
-        ({"0.csv": "Name,City\nAnn,York\n"}, "t=a TEXT, b TEXT", "all", 1),
     ],
 )
 def test_an_answer_says_what_was_assumed_of_a_first_line_until_the_option_settles_it(

@@ -47,3 +47,16 @@ def test_a_name_in_words_is_the_column_that_another_file_has_with_underscores(tm
     assert rows_and_warnings(table, "SELECT * FROM t ORDER BY 1") == ([("09:00:00", 1), ("10:00:00", 2)], "")
     both = folder_of(tmp_path, {"both/a.csv": "a b,a_b\n1,2\n"}) / "both"
     assert rows_and_warnings(both, "SELECT * FROM t") == ([(1, 2)], "")
+
+
+@pytest.mark.parametrize(
+    ("text", "notes"),
+    [
+        ('n, note, kg\n1, "a,\n b" , 2\n2, c  , 3\n3, " d", \n', ["a,\n b", "c", " d"]),
+        ("n,note,kg\n1, a, 2\n2, b, 3\n", ["a", "b"]),
+        ("n,note,kg\n1, a,2\n2, b,3\n", [" a", " b"]),
+    ],
+)
+def test_a_space_is_dropped_only_if_one_follows_every_delimiter(tmp_path, text, notes):
+    rows, _ = rows_and_warnings(folder_of(tmp_path, {"a.csv": text}), "SELECT note FROM t ORDER BY n")
+    assert [note for (note,) in rows] == notes

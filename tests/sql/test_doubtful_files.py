@@ -212,7 +212,6 @@ def test_a_value_is_duckdbs_or_is_refused(cluster, tmp_path, case):
 
 
 @trigger("duration")
-@known_bug("output-duration-reads-as-an-integer", match="7200000000")
 def test_an_output_reads_back_in_duckdb_as_it_was_computed(cluster, tmp_path, outputs, triggered):
     times = {"left_at": [datetime(2026, 1, 1)], "came_at": [datetime(2026, 1, 1, 2)]}
     cluster.add_table("t", folder_of(tmp_path, {"a.parquet": parquet(times)}), reset=True)

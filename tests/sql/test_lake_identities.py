@@ -99,11 +99,11 @@ def test_a_second_log_is_accepted_only_while_it_agrees(tmp_path, first):
     aside = (delta.root / second).rename(tmp_path / "aside")
     count = "SELECT count(*) AS n FROM t"
     with running_cluster(FIRSTLIGHT, tmp_path, nodes=1, **SMALL) as cluster:
-        cluster.add_table("t", delta.root)
+        cluster.add_table("t", delta.root, newest_metadata=True)
         aside.rename(delta.root / second)
         assert rows(cluster, count) == [{"n": 2}]
         owner.append(more)
         assert "they disagree" in cluster.fail("sql", count)
         (delta.root / first).rename(aside)
-        cluster.add_table("t", delta.root)
+        cluster.add_table("t", delta.root, newest_metadata=True)
         assert rows(cluster, count) == [{"n": 3}]

@@ -18,7 +18,7 @@ from pyiceberg.transforms import IdentityTransform, TruncateTransform
 from pyiceberg.types import LongType
 
 from external.test_real_messages import running_services
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.cluster import running_cluster
 from support.files import FIRSTLIGHT, SMALL, last_event
 from support.kafka import running_kafka
@@ -27,7 +27,10 @@ from support.streams import rows
 
 
 def answer(root: Path, sql: str = "SELECT * FROM t ORDER BY id") -> list[tuple]:
-    return [tuple(row.values()) for row in FIRSTLIGHT.events("sql", sql, table=f"t={root}", newest_metadata=True)[-1]["rows"]]
+    return [
+        tuple(row.values())
+        for row in FIRSTLIGHT.events("sql", sql, table=f"t={root}", newest_metadata=True)[-1]["rows"]
+    ]
 
 
 def owners_rows(lake) -> list[tuple]:
@@ -170,7 +173,7 @@ def test_a_table_that_moved_from_delta_to_iceberg_is_not_read_by_its_old_log(tmp
     table.delete("id = 1")
     if not keeps_old_log:
         shutil.rmtree(old.root / "_delta_log")
-    last = last_event("sql", "SELECT id FROM t ORDER BY id", table=f"t={old.root}")
+    last = last_event("sql", "SELECT id FROM t ORDER BY id", table=f"t={old.root}", newest_metadata=True)
     is_flagged = last is None or bool(last.get("warnings"))
     assert (keeps_old_log and is_flagged) or last["rows"] == [{"id": 2}, {"id": 3}]
 

@@ -91,7 +91,9 @@ def test_a_table_follows_its_log_and_a_named_snapshot_stays(cluster, tmp_path, k
     lake.expire()
     cluster.run("table", "wait", "t")
     assert_current(cluster, lake)
-    assert final(FIRSTLIGHT.events("sql", "SELECT count(*) AS n FROM t", table=f"t={lake.root}", newest_metadata=True))["rows"] == [{"n": 4}]
+    assert final(FIRSTLIGHT.events("sql", "SELECT count(*) AS n FROM t", table=f"t={lake.root}", newest_metadata=True))[
+        "rows"
+    ] == [{"n": 4}]
     assert "777" in cluster.fail("table", "add", "other", lake.root, snapshot=777)
     assert "leave out --schema" in cluster.fail("table", "add", "other", lake.root, schema="id INT")
 
@@ -299,6 +301,15 @@ def test_an_iceberg_root_is_refused_if_only_the_catalog_can_tell_what_is_current
         lake = with_numbers(Iceberg, tmp_path, 3)
     assert "only its catalog knows" in cluster.fail("table", "add", "t", lake.root, newest_metadata=True)
     cluster.add_table("t", lake.table.metadata_location.removeprefix("file://"))
+    assert_current(cluster, lake)
+
+
+def test_a_root_whose_commits_only_a_catalog_knows_needs_an_option_which_the_table_keeps(cluster, tmp_path):
+    lake = with_numbers(Iceberg, tmp_path, 1)
+    assert "--newest-metadata" in cluster.fail("table", "add", "t", lake.root)
+    firstlight.connect(cluster.folder).add_table("t", lake.root, newest_metadata=True)
+    cluster.add_table("t", lake.root)
+    lake.append(numbers(2))
     assert_current(cluster, lake)
 
 

@@ -127,7 +127,6 @@ def test_a_given_marker_is_null_in_every_column(tmp_path):
         (column_of(["2026-12-30", "2026-12-31", "soon"]), '"soon"'),
         (column_of(["1.200", "3"]), "--decimal-comma"),
         (column_of(["1,2", "3,4"], ","), "--decimal-comma"),
-        ("depot,kg\nA,1\nB,2\nTotal,3\n", "totals"),
     ],
 )
 def test_an_answer_says_what_was_assumed_of_a_column(tmp_path, text, told):

@@ -9,6 +9,8 @@ from support.cluster import running_cluster
 from support.files import SMALL
 from support.landing import exact, write
 
+LIKE_AN_APPEND = known_bug("tables-unrecognised-compactions", match="(1000|2100) rows count twice")
+
 
 def rows(start: int, end: int, depot: str = "d1") -> pa.Table:
     return pa.table({"id": range(start, end), "depot": [depot] * (end - start)})
@@ -21,11 +23,10 @@ def rows(start: int, end: int, depot: str = "d1") -> pa.Table:
         pytest.param(rows(0, 2100), True, id="control-before-the-add"),
         pytest.param(rows(0, 1500), False, id="control-first-output"),
         pytest.param(rows(0, 1500), True, id="first-output-before-the-add"),
-        pytest.param(rows(0, 2100, "D1"), False, id="changes-a-value"),
-        pytest.param(rows(0, 1000), False, id="copies-one-file"),
+        pytest.param(rows(0, 2100, "D1"), False, id="changes-a-value", marks=LIKE_AN_APPEND),
+        pytest.param(rows(0, 1000), False, id="copies-one-file", marks=LIKE_AN_APPEND),
     ],
 )
-@known_bug("tables-unrecognised-compactions", match="(1000|1500|2100) rows count twice")
 def test_a_compaction_that_is_under_way_doubles_no_row(tmp_path, output, is_before_the_add):
     folder = tmp_path / "files"
     write(folder, "part-0.parquet", rows(0, 1000))

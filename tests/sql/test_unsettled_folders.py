@@ -141,7 +141,6 @@ def test_adding_a_table_again_leaves_an_open_file_for_later(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("second", [1, control(2)])
-@known_bug("tables-unrecognised-compactions", match="it has 4 rows")
 def test_a_compaction_whose_rows_are_all_the_same(cluster, tmp_path, second):
     """The first deletion shows that it was no append."""
     files = {"a.csv": "id\n1\n", "b.csv": "id\n1\n", "c.csv": f"id\n{second}\n"}
@@ -153,7 +152,6 @@ def test_a_compaction_whose_rows_are_all_the_same(cluster, tmp_path, second):
 
 
 @pytest.mark.parametrize("is_seen", [False, control(True)])
-@known_bug("tables-unrecognised-compactions", match="it has 5056 rows")
 def test_an_input_goes_before_a_merge_of_distant_files_is_seen(cluster, tmp_path, is_seen):
     folder = Folder(cluster, tmp_path)
     folder.merge("m", "a", "c")
@@ -164,7 +162,6 @@ def test_an_input_goes_before_a_merge_of_distant_files_is_seen(cluster, tmp_path
 
 
 @pytest.mark.parametrize("is_lost", [True, control(False)])
-@known_bug("tables-lost-index-forgets-compactions", match="it has 6056 rows")
 def test_a_compaction_outlives_the_index(tmp_path, is_lost):
     with running_cluster(Firstlight(), tmp_path, nodes=1, memory="1GiB") as cluster:
         folder = Folder(cluster, tmp_path / "files")
@@ -176,6 +173,22 @@ def test_a_compaction_outlives_the_index(tmp_path, is_lost):
         cluster.up()
         cluster.add_table("t", folder.path)
         assert_rows(cluster, 4042)
+
+
+def test_a_compaction_that_only_a_lost_index_knew_is_refused(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, memory="1GiB") as cluster:
+        folder = Folder(cluster, tmp_path / "files")
+        folder.merge("m", "a", "c")
+        folder.check()
+        folder.delete("a")
+        folder.check()
+        cluster.down()
+        shutil.rmtree(cluster.store_folder / "indexes")
+        cluster.up()
+        assert "c.parquet is left out" in cluster.fail("table", "add", "t", folder.path)
+        folder.delete("c")
+        cluster.add_table("t", folder.path, reset=True)
+        folder.check()
 
 
 @pytest.mark.parametrize("is_moved", [True, control(False)])

@@ -254,14 +254,7 @@ pub fn definition(
     text: TextFlags,
 ) -> Result<TableDefinition> {
     let (csv, text) = text.into_options();
-    Ok(TableDefinition {
-        path: absolute(path)?,
-        schema,
-        skip_bad_records,
-        csv,
-        text,
-        ..TableDefinition::default()
-    })
+    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records, csv, text, ..TableDefinition::default() })
 }
 
 fn is_building(table: &TableSummary) -> bool {

@@ -53,9 +53,29 @@ impl TextFlags {
     ];
 
     pub fn into_options(self) -> (CsvOptions, TextOptions) {
-        let TextFlags { date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows, keep_totals, .. } = self;
+        let TextFlags {
+            date_format,
+            null_markers,
+            decimal_comma,
+            encoding,
+            skip_lines,
+            keep_empty_rows,
+            keep_totals,
+            ..
+        } = self;
         let csv = CsvOptions { header: self.header, delimiter: self.delimiter, quoting: self.quoting };
-        (csv, TextOptions { date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows, keep_totals })
+        (
+            csv,
+            TextOptions {
+                date_format,
+                null_markers,
+                decimal_comma,
+                encoding,
+                skip_lines,
+                keep_empty_rows,
+                keep_totals,
+            },
+        )
     }
 }
 

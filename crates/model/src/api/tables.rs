@@ -81,7 +81,12 @@ impl From<AlwaysOn> for bool {
 impl TableDefinition {
     /// Whether both read any one file in the same way.
     pub fn reads_like(&self, other: &TableDefinition) -> bool {
-        let reading = |it: &TableDefinition| TableDefinition { snapshot: None, continuation: None, newest_metadata: false, ..it.clone() };
+        let reading = |it: &TableDefinition| TableDefinition {
+            snapshot: None,
+            continuation: None,
+            newest_metadata: false,
+            ..it.clone()
+        };
         reading(self) == reading(other)
     }
 

@@ -50,11 +50,12 @@ pub fn index(
         sizes,
         previous: previous.as_ref(),
     };
-    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mixed_zones, unordered_text } = match format {
-        Format::Parquet => parquet::inspect(&listing)?,
-        Format::Csv | Format::JsonLines => text::inspect(&listing, format)?,
-        Format::Lines => text::lines::inspect(&listing)?,
-    };
+    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mixed_zones, unordered_text } =
+        match format {
+            Format::Parquet => parquet::inspect(&listing)?,
+            Format::Csv | Format::JsonLines => text::inspect(&listing, format)?,
+            Format::Lines => text::lines::inspect(&listing)?,
+        };
     // Partition columns come last, unless a file or the declared schema has already placed them.
     for partition in partitions {
         match fields.iter_mut().find(|field| same_name(field.name(), partition.name())) {

@@ -46,7 +46,12 @@ impl Folder {
     pub async fn list_few(path: String) -> Result<Vec<FileEntry>, Failure> {
         let (root, glob) = Glob::split(&path)?;
         let listed = match Address::parse(&root)? {
-            Some(root) => objects::start(async move { files_among(&root, &glob, settled(&root, root.has_folders(), || root.list_flat()).await?).await }).await,
+            Some(root) => {
+                objects::start(async move {
+                    files_among(&root, &glob, settled(&root, root.has_folders(), || root.list_flat()).await?).await
+                })
+                .await
+            }
             None => objects::blocking(move || list_on_disk(Path::new(&root), &glob, Threads::One)).await,
         };
         listed.map(|(_, files)| files)
@@ -138,8 +143,9 @@ fn visible_objects(root: &Address, glob: &Glob, objects: &[ObjectMeta]) -> Resul
         return Err(Failure::Permanent(format!("a job is still writing {url}/{unfinished}: wait for it to finish")));
     }
     paths().try_for_each(|path| transactional::check_path(&url, up_to_first_hidden_name(path)))?;
-    let shown =
-        paths().zip(&objects).filter(|(path, _)| !path.split_inclusive('/').any(is_hidden_in_key) && glob.takes(Path::new(path)));
+    let shown = paths()
+        .zip(&objects)
+        .filter(|(path, _)| !path.split_inclusive('/').any(is_hidden_in_key) && glob.takes(Path::new(path)));
     let files = shown.map(|(path, object)| entry_of_object(path, object)).collect();
     Ok((Folder::at(url), files))
 }

@@ -77,9 +77,14 @@ impl Catalog {
         let live =
             OptionFuture::from(definition.continuation.as_mut().map(|it| self.complete(it))).await.transpose()?;
         let (began, sample_by) = (Utc::now(), sampling.sample_by.clone());
+        let orphaned = former.as_ref().filter(|_| occasion == Occasion::Add && previous.is_none());
+        let orphaned = orphaned.map(|former| (former.summary.path.clone(), former.source.warnings.clone()));
         let former_key = former.and_then(|former| former.sample?.design.key);
         let index = move || {
             let snapshot = source_of(&definition)?.snapshot(previous.as_deref(), occasion)?;
+            if let Some((_, warnings)) = orphaned.filter(|(path, _)| is_same_place(path, &definition.path)) {
+                snapshot.check_compactions_are_kept(&warnings)?;
+            }
             live.iter().try_for_each(|live| snapshot.table.check_continued_by(live))?;
             let key = sample_by.map(|column| snapshot.table.sample_key(&column, former_key.as_ref())).transpose()?;
             Ok((snapshot, key))

@@ -43,7 +43,8 @@ impl From<WithoutCsvOptions> for FlatLayout {
         let definition = TableDefinition { path, schema, skip_bad_records, ..TableDefinition::default() };
         let dialects = by_file.iter().map(|&position| {
             let (delimiter, header_bytes, columns) = distinct[position as usize].clone();
-            let csv = delimiter.map(|delimiter| CsvSyntax { delimiter, quoting: CsvQuoting::Doubled, is_spaced: false });
+            let csv =
+                delimiter.map(|delimiter| CsvSyntax { delimiter, quoting: CsvQuoting::Doubled, is_spaced: false });
             Dialect { csv, header_bytes, columns, ..Dialect::default() }
         });
         FlatLayout { definition, format, folder, files, dialects: dialects.collect(), blocks, refresh_info }

@@ -79,7 +79,14 @@ fn inspect_after(before: Option<&Fields>, listing: &TableFiles) -> Result<Inspec
     if !known.is_empty() && fields.iter().any(was_otherwise) {
         return inspect_after(before, &TableFiles { previous: None, ..*listing });
     }
-    Ok(InspectedTable { fields, files, dialects: Dialects::default(), schema_ids, mixed_zones, unordered_text: Vec::new() })
+    Ok(InspectedTable {
+        fields,
+        files,
+        dialects: Dialects::default(),
+        schema_ids,
+        mixed_zones,
+        unordered_text: Vec::new(),
+    })
 }
 
 /// For each schema that an unchanged file has, reads one such file's footer.

@@ -55,8 +55,8 @@ impl<'a> Writer<'a> {
     /// Whether it is in such wide use that its faults have been reported.
     fn is_known(&self) -> bool {
         match self.name {
-            "parquet-mr" | "parquet-mr-trino" | "parquet-cpp" | "parquet-cpp-arrow" | "parquet-rs" | "impala" | "DuckDB"
-            | "Polars" | "Arrow2" | "ClickHouse" | "fastparquet-python" | "hyparquet" => true,
+            "parquet-mr" | "parquet-mr-trino" | "parquet-cpp" | "parquet-cpp-arrow" | "parquet-rs" | "impala"
+            | "DuckDB" | "Polars" | "Arrow2" | "ClickHouse" | "fastparquet-python" | "hyparquet" => true,
             // These give their own names to a parquet-rs that is recent enough.
             "delta-rs" => true,
             "datafusion" => self.version >= (9, 0),

@@ -251,8 +251,16 @@ impl Table {
             && ADDRESS_COLUMNS.iter().all(|name| find_field(self.schema().fields(), name).is_none());
         let fields = if has_only_gained { earlier } else { fields };
         let columns = Vec::from_iter(fields.iter().map(|it| (it.name(), it.data_type().to_string())));
-        let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _, continuation: _, newest_metadata: _ } =
-            &layout.definition;
+        let TableDefinition {
+            path,
+            schema,
+            skip_bad_records,
+            csv,
+            text,
+            snapshot: _,
+            continuation: _,
+            newest_metadata: _,
+        } = &layout.definition;
         let (path, folder) =
             self.file_list().map_or((path, &layout.folder.path), |it| (&it.definition.path, &it.first_folder));
         let described = (path, schema, skip_bad_records, folder, layout.format, columns);
@@ -265,7 +273,15 @@ impl Table {
         }
         if *text != TextOptions::default() {
             // What becomes of a line of totals is in its file's dialect.
-            let TextOptions { date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows, keep_totals: _ } = text;
+            let TextOptions {
+                date_format,
+                null_markers,
+                decimal_comma,
+                encoding,
+                skip_lines,
+                keep_empty_rows,
+                keep_totals: _,
+            } = text;
             let text = (date_format, null_markers, decimal_comma, encoding, skip_lines, keep_empty_rows);
             described = postcard::to_extend(&text, described).map_err(unreadable)?;
         }

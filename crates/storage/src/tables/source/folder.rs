@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::compaction::{self, Compaction, Ledger};
 use super::links::Links;
 use super::unfinished::{Signs, ends_within_a_line, is_unfinished};
-use super::{CHEAP_FILES_MAX, Occasion, Snapshot, SnapshotSource, SourceState};
+use super::{CHEAP_FILES_MAX, HELD_BACK, Occasion, Snapshot, SnapshotSource, SourceState};
 use crate::objects::Address;
 use crate::tables::column_names::find_field;
 use crate::tables::files::{FileEntry, Folder};
@@ -300,9 +300,7 @@ impl Selection {
     fn warnings(&self, folder: &Folder) -> Vec<String> {
         let warning =
             |files: &[FileEntry], why| Some(format!("{} left out for now, as {why}.", subject(folder, files.iter())?));
-        let duplicate = "one side of a compaction: the table has the same rows in other files. To count both, add the \
-            table again with --reset";
-        [warning(&self.unfinished, firstlight_model::Freshness::UNFINISHED), warning(&self.duplicates, duplicate)]
+        [warning(&self.unfinished, firstlight_model::Freshness::UNFINISHED), warning(&self.duplicates, HELD_BACK)]
             .into_iter()
             .flatten()
             .collect()

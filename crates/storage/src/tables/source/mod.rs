@@ -26,6 +26,10 @@ use super::logged::LogFormat;
 /// So many files take one request to list in S3, and a few milliseconds on a disk.
 const CHEAP_FILES_MAX: usize = 1000;
 
+/// Why a file is left out, in a warning. The catalog stores warnings, so it knows of such files even without the index.
+const HELD_BACK: &str = "one side of a compaction: the table has the same rows in other files. To count both, add the \
+    table again with --reset";
+
 /// Where a table's versions come from.
 #[async_trait]
 pub trait SnapshotSource: Send + Sync {
@@ -90,6 +94,21 @@ pub struct Snapshot {
     pub is_cheap_to_poll: bool,
     /// Names the source's files that the table leaves for later.
     pub warnings: Vec<String>,
+}
+
+impl Snapshot {
+    /// For a snapshot that was made without the table's index, which was lost: fails unless it has found again the
+    /// compactions that the `former` snapshot warned of.
+    pub fn check_compactions_are_kept(&self, former: &[String]) -> Result<(), Failure> {
+        let Some(warning) = former.iter().find(|it| it.contains(HELD_BACK) && !self.warnings.contains(it)) else {
+            return Ok(());
+        };
+        Err(Failure::Permanent(format!(
+            "the table's index is lost, and only that knew why {}: once the folder holds just one side of that compaction, \
+             add the table with --reset and its options",
+            warning.split_once(" for now").map_or(warning.as_str(), |(files, _)| files)
+        )))
+    }
 }
 
 impl Table {

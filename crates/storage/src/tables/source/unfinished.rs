@@ -65,7 +65,8 @@ pub(super) fn is_unfinished(folder: &Folder, entry: &FileEntry, signs: &Signs) -
         std::thread::sleep(QUIET_PERIOD.saturating_sub(signs.change_since.elapsed()));
     }
     // NFS asks its server about a file only when that is opened.
-    let now = crate::secrets::open(&path).and_then(|file| file.metadata()).map_err(|error| unreadable(&path, &error))?;
+    let now =
+        crate::secrets::open(&path).and_then(|file| file.metadata()).map_err(|error| unreadable(&path, &error))?;
     Ok(folder.fingerprint_of(&now) != entry.fingerprint)
 }
 
@@ -83,7 +84,9 @@ pub(super) fn ends_within_a_line(folder: &Folder, entry: &FileEntry) -> bool {
 fn lacks_ending(folder: &Folder, entry: &FileEntry, endings: &[u8]) -> bool {
     let suffix = Suffix::of(&entry.path);
     let last_byte = || folder.open(entry).ok()?.read(entry.size_bytes.checked_sub(1)?, 1).ok()?.first().copied();
-    suffix.format() != Some(Format::Parquet) && suffix.compression.is_none() && last_byte().is_none_or(|it| !endings.contains(&it))
+    suffix.format() != Some(Format::Parquet)
+        && suffix.compression.is_none()
+        && last_byte().is_none_or(|it| !endings.contains(&it))
 }
 
 /// How long ago the file was last written to. A time in the future counts by its distance too, so that none is young for ever.

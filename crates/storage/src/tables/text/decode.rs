@@ -171,7 +171,8 @@ impl Dialect {
             (_, Some(style)) if self.is_empty_row(record) => !style.keeps_empty_rows,
             _ => record.bytes.iter().all(|&byte| byte == b' '),
         };
-        let is_in_footer = self.footer.is_some_and(|it| (record.block_start, record.place.start) >= (it.block_start, it.start));
+        let is_in_footer =
+            self.footer.is_some_and(|it| (record.block_start, record.place.start) >= (it.block_start, it.start));
         !is_blank && !is_in_footer && record.place.start >= self.header_bytes
     }
 

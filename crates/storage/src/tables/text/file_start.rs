@@ -110,11 +110,7 @@ impl FileStart {
     }
 
     /// The first records that are not blank, below `skipped_lines` lines. Notes any trouble with them.
-    fn read_lines(
-        &mut self,
-        mut records: Records,
-        mut skipped_lines: usize,
-    ) -> Result<Vec<Line>, Failure> {
+    fn read_lines(&mut self, mut records: Records, mut skipped_lines: usize) -> Result<Vec<Line>, Failure> {
         let (mut csv, mut lines, mut end) = (CsvParser::new(self.syntax), Vec::new(), 0);
         while lines.len() < 2 || end < self.titles_end + EXAMINED_BYTES {
             let record = match records.next() {

@@ -22,8 +22,20 @@ const TAIL_BYTES: u64 = 8 << 10;
 const COMPRESSED_BYTES_MAX: u64 = 4 << 20;
 
 const TOTAL_WORDS: [&str; 14] = [
-    "total", "totals", "subtotal", "sum", "totale", "totaal", "totalt", "summe", "gesamt", "gesamtergebnis", "summa",
-    "suma", "итого", "合計",
+    "total",
+    "totals",
+    "subtotal",
+    "sum",
+    "totale",
+    "totaal",
+    "totalt",
+    "summe",
+    "gesamt",
+    "gesamtergebnis",
+    "summa",
+    "suma",
+    "итого",
+    "合計",
 ];
 
 /// A file's last record that is not empty.
@@ -56,7 +68,8 @@ pub fn find(listing: &TableFiles, file: &TextFile) -> Result<Option<Footer>, Fai
     let keeps_totals = options.keep_totals.unwrap_or(is_part);
     let is_compressed = Suffix::of(&entry.path).compression.is_some();
     let is_wanted = dialect.columns.len() > 1 && !(keeps_empty_rows && keeps_totals);
-    let Some(syntax) = dialect.csv.filter(|_| is_wanted && (!is_compressed || entry.size_bytes <= COMPRESSED_BYTES_MAX))
+    let Some(syntax) =
+        dialect.csv.filter(|_| is_wanted && (!is_compressed || entry.size_bytes <= COMPRESSED_BYTES_MAX))
     else {
         return Ok(None);
     };
@@ -125,8 +138,10 @@ impl Search<'_> {
             })?;
             padding = first_empty.or(padding);
             let Some(place) = last else { continue };
-            let (mut csv, record) = (CsvParser::new(self.syntax), Record { bytes: &bytes, place: 0..0, block_start: 0 });
-            let fields = csv.fields(&record).into_iter().flatten().map(|it| it.unwrap_or_default().to_owned()).collect();
+            let (mut csv, record) =
+                (CsvParser::new(self.syntax), Record { bytes: &bytes, place: 0..0, block_start: 0 });
+            let fields =
+                csv.fields(&record).into_iter().flatten().map(|it| it.unwrap_or_default().to_owned()).collect();
             return Ok((Some(LastRecord { place, fields }), padding));
         }
         Ok((None, padding))
@@ -135,7 +150,8 @@ impl Search<'_> {
     /// Whether some number of the `last` record, other than zero, is the sum of those above it.
     fn has_a_sum(&self, last: &LastRecord) -> Result<bool, Failure> {
         let totals = Vec::from_iter(last.fields.iter().map(|text| amounts(text)));
-        let (mut csv, mut sums, mut records) = (CsvParser::new(self.syntax), vec![[Sum::default(); 2]; totals.len()], 0);
+        let (mut csv, mut sums, mut records) =
+            (CsvParser::new(self.syntax), vec![[Sum::default(); 2]; totals.len()], 0);
         for block in &self.file.blocks {
             self.for_each_record(block, |record, place| {
                 let fields = csv.fields(record).ok().filter(|_| place != last.place);

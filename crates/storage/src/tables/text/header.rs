@@ -101,7 +101,9 @@ fn refuse_doubts(files: &[CsvFile], has_header: bool) -> Result<(), Failure> {
     let leader = &files[0];
     match has_header {
         true if leader.start.looks.like_record => Err(leader.undecided("has values like those below it")),
-        false if leader.start.looks.like_header => Err(leader.undecided("fits its columns, but looks like their names")),
+        false if leader.start.looks.like_header => {
+            Err(leader.undecided("fits its columns, but looks like their names"))
+        }
         _ => Ok(()),
     }
 }

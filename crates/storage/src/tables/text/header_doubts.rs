@@ -42,8 +42,10 @@ impl Looks {
         let has_odd_years = !numbers.is_empty()
             && numbers.iter().all(|&place| is_year(&first[place]) && !column(place).any(is_near_a_year));
         // Pandas leaves its index without a name, and calls other such columns 0, 1 and so on.
-        let is_by_pandas = first[0].is_empty() && first.get(1).is_some_and(|it| it == "0") && column(0).count() == below.len();
-        let is_sibling = |&place: &usize| column(place).count() > 0 && column(place).all(|it| are_siblings(it, &first[place]));
+        let is_by_pandas =
+            first[0].is_empty() && first.get(1).is_some_and(|it| it == "0") && column(0).count() == below.len();
+        let is_sibling =
+            |&place: &usize| column(place).count() > 0 && column(place).all(|it| are_siblings(it, &first[place]));
         let has_value = numbers.iter().any(|&place| column(place).any(|it| it.parse::<f64>().is_ok()));
 
         let has_names = !words.is_empty() && words.iter().all(is_name);

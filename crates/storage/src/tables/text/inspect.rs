@@ -116,7 +116,11 @@ fn infer_columns(
             let leaves = evidence.leaves(vec![name.clone()]).into_iter();
             unordered_text.extend(leaves.filter_map(|(path, leaf)| {
                 let is_unseen = leaf.is_blank() && !is_whole;
-                (is_unseen || leaf.is_misordered()).then(|| UnorderedText { path, why: why_text(leaf, files), is_unseen })
+                (is_unseen || leaf.is_misordered()).then(|| UnorderedText {
+                    path,
+                    why: why_text(leaf, files),
+                    is_unseen,
+                })
             }));
         }
         notations.insert(name, if field.data_type().is_string() { Notation::default() } else { notation });

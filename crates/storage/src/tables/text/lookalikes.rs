@@ -19,6 +19,9 @@ const UNITS: &[&str] = &[
     "kB", "KB", "MB", "GB", "TB", "kWh", "kW", "°C", "°F", "°", "%",
 ];
 
+/// The capitals of such a code are no unit.
+const POSTAL_CODE: &str = "1234 AB";
+
 /// What a value looks like.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lookalike {
@@ -54,11 +57,18 @@ fn is_amount(before: &str, digits: &str, after: &str) -> bool {
         // A longer one is a telephone number.
         ("", "") if before == "+" => has_fraction || digits.len() <= 6,
         ("", "") if is_code(digits) => false,
-        ("", "") if digits.contains(' ') => digits.split(' ').skip(1).all(|it| it.split(['.', ',']).next().is_some_and(|it| it.len() == 3)),
-        ("", "") => (has_fraction && digits.matches('.').count() < 3) || !before.is_empty() || !after.is_empty(),
+        ("", "") if digits.contains(' ') => {
+            digits.split(' ').skip(1).all(|it| it.split(['.', ',']).next().is_some_and(|it| it.len() == 3))
+        }
+        ("", "") => (has_fraction && !is_version(digits)) || !before.is_empty() || !after.is_empty(),
         ("", unit) => is_currency(unit) || is_unit(unit),
         (currency, unit) => is_currency(currency) && unit.len() <= 3,
     }
+}
+
+/// Whether the digits are more like `1.2.3`, or an address, than like `1.234.567` or the date `9.11.26`.
+fn is_version(digits: &str) -> bool {
+    matches!(Vec::from_iter(digits.split('.').map(str::len))[..], [_, _, 1] | [_, _, _, _, ..])
 }
 
 fn time_like(text: &str) -> Option<Lookalike> {
@@ -66,7 +76,8 @@ fn time_like(text: &str) -> Option<Lookalike> {
     let numbers = Vec::from_iter(text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty()).map(str::len));
     let is_month = |word: &str| word.parse::<Month>().is_ok();
     let is_of_times = |word: &&str| {
-        let is_marker = ["am", "pm", "t", "z", "at", "st", "nd", "rd", "th"].iter().any(|it| it.eq_ignore_ascii_case(word));
+        let is_marker =
+            ["am", "pm", "t", "z", "at", "st", "nd", "rd", "th"].iter().any(|it| it.eq_ignore_ascii_case(word));
         is_marker || is_month(word) || word.parse::<Weekday>().is_ok()
     };
     let mut others = words().filter(|word| !is_of_times(word));
@@ -82,6 +93,8 @@ fn time_like(text: &str) -> Option<Lookalike> {
         _ if has_words => None,
         [1 | 2, 4] if text.contains('/') => Some(Lookalike::Unsortable),
         [1 | 2, 1 | 2, 4, ..] => Some(Lookalike::Unsortable),
+        // MySQL writes a missing date so, which would come before all others.
+        [4, 2, 2, ..] if text.starts_with("0000-") => Some(Lookalike::Unsortable),
         [4, 1 | 2, 1 | 2, ..] => Some(Lookalike::Amount),
         [_, 2, ..] if has_clock => Some(Lookalike::Amount),
         _ => None,
@@ -101,8 +114,14 @@ pub enum Layouts {
 impl Layouts {
     pub fn add(&mut self, text: &str) {
         if *self != Layouts::Several {
-            let layout = text.bytes().map(|byte| if byte.is_ascii_digit() { b'0' } else { byte });
-            self.merge(Layouts::One(layout.fold(0, |hash: u64, byte| hash.wrapping_mul(257).wrapping_add(byte.into()))));
+            let layout = text.bytes().map(|byte| match byte {
+                b'0'..=b'9' => b'0',
+                b'A'..=b'Z' if text.len() == POSTAL_CODE.len() => b'A',
+                other => other,
+            });
+            self.merge(Layouts::One(
+                layout.fold(0, |hash: u64, byte| hash.wrapping_mul(257).wrapping_add(byte.into())),
+            ));
         }
     }
 

@@ -96,7 +96,11 @@ impl Records {
     pub fn next(&mut self) -> Result<Option<Record<'_>>, Failure> {
         if let Some(record) = self.rest_of_line.next() {
             self.record = record.into_bytes();
-            return Ok(Some(Record { bytes: &self.record, place: self.line_start..self.position, block_start: self.block_start }));
+            return Ok(Some(Record {
+                bytes: &self.record,
+                place: self.line_start..self.position,
+                block_start: self.block_start,
+            }));
         }
         self.line_start = self.position;
         self.record.clear();
@@ -203,7 +207,14 @@ pub struct Quotes {
 
 impl Quotes {
     pub fn new(syntax: CsvSyntax) -> Quotes {
-        Quotes { syntax, last_byte: b'\n', last_solid_byte: b'\n', is_inside: false, last_quote_closed: false, is_escaping: false }
+        Quotes {
+            syntax,
+            last_byte: b'\n',
+            last_solid_byte: b'\n',
+            is_inside: false,
+            last_quote_closed: false,
+            is_escaping: false,
+        }
     }
 
     pub fn is_inside(&self) -> bool {

@@ -22,7 +22,7 @@ const UNIQUE_BYTES_MIN: u64 = 4 << 10;
 /// Files that hold the same rows, as an index stores them.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compaction {
-    inputs: Vec<FileEntry>,
+    pub(super) inputs: Vec<FileEntry>,
     /// At least one.
     pub(super) outputs: Vec<FileEntry>,
     /// Whether there is one output, which has only some of the inputs' rows, and so cannot replace them.

@@ -3,12 +3,14 @@
 //! The indexes screen the candidates: the inputs are neighbours among the files of the outputs' partition that lie within
 //! the outputs' bounds, and their rows add up exactly (for text, their bytes). All the rows of both sides then
 //! confirm the match, so an ordinary append is never held back for its size alone. [`origins`] looks for the
-//! compactions whose sizes do not add up. The [`Ledger`] remembers what was found, and chooses the files to take.
+//! compactions whose sizes do not add up, and [`unwatched`] for those whose start was not seen.
+//! The [`Ledger`] remembers what was found, and chooses the files to take.
 
 mod cover;
 mod ledger;
 mod leftovers;
 mod origins;
+mod unwatched;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -110,6 +112,15 @@ pub(super) fn find(previous: Option<&Table>, table: &Table, ledger: &Ledger) -> 
 
     let outputs = HashSet::<_>::from_iter(found.iter().flat_map(|compaction| &compaction.outputs));
     let appended = Vec::from_iter(new.iter().filter(|it| !outputs.contains(it.entry) && !parts.contains(it.entry)));
+    let inputs = HashSet::<_>::from_iter(found.iter().flat_map(|compaction| compaction.inputs.clone()));
+    let unrelated = Vec::from_iter(appended.iter().copied().filter(|file| !inputs.contains(file.entry)));
+    let mut unwatched = if previous.is_some() {
+        search.beside_gone_inputs(&unrelated)?
+    } else {
+        search.among_first_files(&unrelated)?
+    };
+    unwatched.retain(|it| it.outputs.iter().all(|file| !inputs.contains(file) && !ledger.knows(file)));
+    found.extend(unwatched);
     found.extend(search.absorbed(&promoted, &appended)?);
     let replaced_paths = HashSet::<_>::from_iter(ledger.entries().filter(|it| is_replaced(it)).map(|it| &it.path));
     let known_paths = HashSet::<_>::from_iter(ledger.entries().map(|it| &it.path));
@@ -226,20 +237,20 @@ impl Search<'_> {
         let (copies, digest) = self.read_rows(&self.blocks_of(outputs), &columns, one_in)?;
         let distinct = copies.chunk_by(u64::eq).count();
         // With no earlier version, nothing shows that the outputs came after the inputs. And copies of a single row
-        // match whenever their count does.
+        // match whenever their count does, so only a deletion shows that they are no append.
         let is_one_row = copies.first().is_some_and(|&row| u128::from(row) * digest.count as u128 == digest.sum);
-        if is_one_row || self.previous.is_none() && !are_distinct(distinct, copies.len()) {
+        if self.previous.is_none() && !are_distinct(distinct, copies.len()) {
             return Ok(None);
         }
-        for &run in runs {
+        let is_all_there = |run: &[&IndexedFile]| run.iter().all(|file| self.readable.contains_key(file.entry));
+        for &run in runs.iter().filter(|run| !(is_one_row && is_all_there(run))) {
             let blocks = self.blocks_of(run.iter().copied());
             // One block rules out nearly every run that is not the one.
             if !is_within(&self.read_rows(&blocks[..1], &columns, one_in)?.0, &copies) {
                 continue;
             }
             let (rows, of_run) = self.read_rows(&blocks, &columns, one_in)?;
-            let is_all_there = run.iter().all(|file| self.readable.contains_key(file.entry));
-            if of_run == digest || !is_all_there && is_within(&rows, &copies) {
+            if of_run == digest || !is_all_there(run) && is_within(&rows, &copies) {
                 return Ok(Some(run));
             }
         }

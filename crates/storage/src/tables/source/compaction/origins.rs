@@ -23,7 +23,7 @@ use crate::tables::files::FileEntry;
 use crate::tables::inspection::in_parallel;
 
 /// A partition is not read if its older files, or its new ones, have more rows than this.
-const TRACED_ROWS_MAX: u64 = 32 << 20;
+pub(super) const TRACED_ROWS_MAX: u64 = 32 << 20;
 /// The older files are read whole only if the first batch of one of so many has a row of a new file.
 const PROBED_FILES_MAX: usize = 64;
 

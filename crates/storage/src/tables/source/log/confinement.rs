@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use delta_kernel::schema::SchemaRef;
 use delta_kernel::{
-    Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, FileSize, FilteredEngineData,
-    JsonHandler, KernelError, KernelResult, KernelResultIterator, KernelResultIteratorStatic, ParquetFooter,
-    ParquetHandler, PredicateRef, StorageHandler,
+    Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, FileSize, FileSlice,
+    FilteredEngineData, JsonHandler, KernelError, KernelResult, KernelResultIterator, KernelResultIteratorStatic,
+    ParquetFooter, ParquetHandler, PredicateRef, StorageHandler,
 };
 use url::Url;
 
@@ -37,7 +38,7 @@ impl Engine for ConfinedEngine {
     }
 
     fn storage_handler(&self) -> Arc<dyn StorageHandler> {
-        self.inner.storage_handler()
+        Arc::new(self.clone())
     }
 
     fn json_handler(&self) -> Arc<dyn JsonHandler> {
@@ -46,6 +47,39 @@ impl Engine for ConfinedEngine {
 
     fn parquet_handler(&self) -> Arc<dyn ParquetHandler> {
         Arc::new(self.clone())
+    }
+}
+
+impl StorageHandler for ConfinedEngine {
+    /// The default engine makes URLs of the listed paths without escaping a `%`. So each is made again from its folder's.
+    fn list_from(&self, path: &Url) -> KernelResult<KernelResultIteratorStatic<FileMeta>> {
+        let folder = path.join("./")?;
+        let depth = folder.path().matches('/').count();
+        Ok(Box::new(self.inner.storage_handler().list_from(path)?.map(move |file| {
+            let file = file?;
+            let below = file.location.path().splitn(depth + 1, '/').last().unwrap_or_default();
+            Ok(FileMeta { location: folder.join(&format!("./{below}"))?, ..file })
+        })))
+    }
+
+    fn read_files(&self, files: Vec<FileSlice>) -> KernelResult<KernelResultIteratorStatic<Bytes>> {
+        self.inner.storage_handler().read_files(files)
+    }
+
+    fn head(&self, path: &Url) -> KernelResult<FileMeta> {
+        self.inner.storage_handler().head(path)
+    }
+
+    fn copy_atomic(&self, _: &Url, _: &Url) -> KernelResult<()> {
+        Err(read_only())
+    }
+
+    fn put(&self, _: &Url, _: Bytes, _: bool) -> KernelResult<()> {
+        Err(read_only())
+    }
+
+    fn delete(&self, _: &Url) -> KernelResult<()> {
+        Err(read_only())
     }
 }
 

@@ -88,7 +88,8 @@ impl Metadata {
         let found_in = place.rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix(FOLDER)?.strip_suffix('/'));
         // Metadata that is kept away from its table does not show where that is.
         let usual_folder = places::of_uri(&format!("{}/{FOLDER}", table.location()));
-        let is_in_table = table.properties().get("write.metadata.path").is_none_or(|it| places::of_uri(it) == usual_folder);
+        let is_in_table =
+            table.properties().get("write.metadata.path").is_none_or(|it| places::of_uri(it) == usual_folder);
         let root = places::of_uri(found_in.filter(|_| is_in_table).unwrap_or(table.location()));
         Ok(Metadata { table, branches: branches.collect(), root, state })
     }

@@ -46,14 +46,7 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
     });
     // Iceberg itself writes -1 for a table that has no snapshot yet.
     let name = snapshot.map_or(-1, |snapshot| snapshot.snapshot_id()).to_string();
-    Ok(Commit {
-        is_mirrored: false,
-        name,
-        state,
-        root,
-        files: files.collect(),
-        deletes: Box::new(deletes),
-    })
+    Ok(Commit { is_mirrored: false, name, state, root, files: files.collect(), deletes: Box::new(deletes) })
 }
 
 /// The snapshot that has this id, tag or branch, and its schema. Only a branch has the table's current one.
