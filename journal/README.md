@@ -213,6 +213,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 187 [History and a live stream](187-history-and-a-live-stream.md)
 - 188 [What the bytes can tell of a compaction, and of a commit](188-what-the-bytes-can-tell.md)
 - 601 [Choosing a folder's files together](601-choosing-a-folders-files-together.md)
+- 695 [Asking about doubtful files](695-asking-about-doubtful-files.md)
+- 696 [Compactions that nobody saw start](696-compactions-that-nobody-saw-start.md)
 
 ## Clients
 

@@ -1,6 +1,6 @@
 # A Delta table below a folder with `%` in its name, or an Iceberg table with distant metadata, has its files called gone
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of outside formats
@@ -8,7 +8,9 @@
 
 **How it showed.** The error advised restoring files that were there.
 
-**Cause.** Listed names become URLs with no escaping. A metadata file in another folder called `metadata` is taken for a moved table. (By
-reading.)
+**Cause.** Listed names become URLs with no escaping. A metadata file in another folder called `metadata` is taken for a moved table.
 
-**Tried.** Nothing yet.
+**Fix.** The URL of each listed file of a Delta log is made from its folder's. An Iceberg table whose `write.metadata.path` is elsewhere is at
+the location that its metadata gives.
+
+**Cost.** None.

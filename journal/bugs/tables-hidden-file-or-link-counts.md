@@ -1,6 +1,6 @@
 # A hidden file with `=` in its name, or a hard link, is counted
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of folders and estimates
@@ -8,6 +8,9 @@
 
 **How it showed.** `_scans_day=2.parquet` was read, and a linked file counted twice.
 
-**Cause.** The exception for partition folders applies to files too, and only symbolic links are resolved. (By reading.)
+**Cause.** The exception for partition folders applies to files too, and only symbolic links are resolved.
 
-**Tried.** Nothing yet.
+**Fix.** Only a folder is unhidden by an `=`. A new hard link to a file of the same partition is left out, with a warning.
+[Links that the table is first added with](../695-asking-about-doubtful-files.md#hard-links) all count, as copies do.
+
+**Cost.** None that was measured.

@@ -1,6 +1,6 @@
 # A new file that is moved between the requests of a store's listing is missed
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** the author of [the fix for disks](tables-moved-new-file-is-missed.md)
@@ -11,4 +11,8 @@ By reading, HDFS can do the same between two folders, and so can a disk whose fo
 
 **Cause.** A listing of several requests is repeated only if it lacks a file that the table had.
 
-**Tried.** Nothing yet. [A store has no stamp](../601-choosing-a-folders-files-together.md#listing) that tells whether a folder has changed.
+**Fix.** A listing of several requests is repeated until it has every name of the one before, up to four listings. To be missed, a file
+must now be moved during two listings in a row, or during the last one of a folder that keeps losing files.
+
+**Cost.** Such a table is listed twice for each check: on S3 if it has subfolders or 1,000 keys, and on HDFS if it has subfolders. The poll of a small
+table in S3 is still one request.

@@ -1,4 +1,4 @@
-# Rows count twice during a folder's compaction that changes a value, copies one file, is under way at `table add`, or is in a large partition
+# Rows count twice during a folder's compaction that changes a value, copies one file, or is in a large partition
 
 - **Status:** open
 - **Class:** 2
@@ -15,4 +15,6 @@ The large partition has no test.
 
 **Cause.** A compaction is recognised by guesses, each of which has limits. (By reading.)
 
-**Tried.** Nothing yet.
+**Tried.** [Three more kinds are recognised](../696-compactions-that-nobody-saw-start.md): a first output at `table add`, a merge of distant files that has
+already lost an input, and one of equal rows once an input has gone. A copy of one file, and an output with other values, leave the same bytes
+as an append. A large partition is still not traced.

@@ -58,7 +58,9 @@ def check_sampled_again(api: Api, before: dict) -> None:
 def check_tables(api: Api, told: dict, sampled_again: str | None) -> None:
     added = {table["name"]: table for table in told["tables"] if not table["name"].startswith(("scans", "pings"))}
     for name in added.keys() - {sampled_again}:
-        (added[name].get("source") or {}).pop("as_of", None)
+        # The upgrade indexes the table again, and a folder's version is the digest of its index.
+        for changed in ("as_of", "version"):
+            (added[name].get("source") or {}).pop(changed, None)
         assert_has_all_of(api.json("GET", f"/v1/tables/{name}"), added[name])
     for name in ("parquet_parcels", "csv_parcels"):
         assert answer(api, TOTALS.format(name)) == [{"n": ROWS, "kg": sum(n * n % 31 for n in range(ROWS))}]

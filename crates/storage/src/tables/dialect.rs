@@ -27,6 +27,13 @@ pub struct Dialect {
     pub footer: Option<Footer>,
 }
 
+impl Dialect {
+    /// Whether both find the same lines below a file's header.
+    pub fn has_lines_of(&self, other: &Dialect) -> bool {
+        (self.csv, self.header_bytes) == (other.csv, other.header_bytes)
+    }
+}
+
 /// Where a CSV file's footer starts. Text is decoded block by block, so an offset has a meaning only within its block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Footer {

@@ -33,9 +33,11 @@ impl Looks {
 
         let is_name = |&place: &usize| {
             let (word, mut styles) = (&first[place], column(place).map(style_of));
-            let is_unlike = styles.next().is_some_and(|it| it != style_of(word) && styles.all(|other| other == it));
+            let is_unlike =
+                styles.next().is_some_and(|it| it.is_some() && it != style_of(word) && styles.all(|other| other == it));
             let is_usual = USUAL_NAMES.iter().any(|name| name.eq_ignore_ascii_case(word));
-            ((is_unlike && style_of(word) != Style::Code) || is_usual) && !column(place).any(|it| it == word)
+            ((is_unlike && style_of(word).is_some_and(|it| it != Style::Code)) || is_usual)
+                && !column(place).any(|it| it == word)
         };
         let values = |line: &Fields| Vec::from_iter(numbers.iter().filter_map(|&it| line[it].parse::<f64>().ok()));
         let has_series = is_series(&values(first)) && !below.iter().any(|line| is_series(&values(line)));
@@ -58,17 +60,17 @@ impl Looks {
 enum Style {
     LowerCase,
     Capitalised,
-    /// It has digits, or no small letters.
+    /// One word that has digits, or no small letters.
     Code,
 }
 
-fn style_of(word: &str) -> Style {
-    if word.contains(|letter: char| letter.is_ascii_digit()) || !word.contains(char::is_lowercase) {
-        Style::Code
-    } else if word.starts_with(char::is_lowercase) {
-        Style::LowerCase
-    } else {
-        Style::Capitalised
+/// `None` for text that does not start with a letter.
+fn style_of(word: &str) -> Option<Style> {
+    let is_code = word.contains(|letter: char| letter.is_ascii_digit()) || !word.contains(char::is_lowercase);
+    match word.chars().next().filter(|first| first.is_alphabetic())? {
+        _ if is_code && !word.contains(char::is_whitespace) => Some(Style::Code),
+        first if first.is_lowercase() => Some(Style::LowerCase),
+        _ => Some(Style::Capitalised),
     }
 }
 

@@ -11,7 +11,7 @@ use super::header::csv_dialects;
 use super::records::encoding_of;
 use super::spelling::given_notation;
 use super::split::split;
-use super::survey::{TextFile, infer};
+use super::survey::{Survey, TextFile, infer};
 use super::{SHOWN_CHARACTERS, UnorderedText, footer};
 use crate::tables::column_names::{folded, same_name};
 use crate::tables::dialect::{Conventions, Dialect, Footer, Notation, Style};
@@ -30,7 +30,8 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
         Format::Csv => csv_dialects(listing, &mut assumptions)?,
         _ => vec![Dialect::default(); listing.files.len()],
     };
-    let style = Style { notations: Vec::new(), keeps_empty_rows: listing.text.keep_empty_rows != Some(false) };
+    let keeps_empty_rows = listing.text.keep_empty_rows.unwrap_or(format == Format::Csv);
+    let style = Style { notations: Vec::new(), keeps_empty_rows };
     let unsplit = |(entry, dialect)| TextFile {
         entry,
         dialect: Dialect { style: Some(style.clone()), ..dialect },
@@ -67,7 +68,7 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
         if format == Format::JsonLines {
             dialect.columns = fields.iter().map(Field::name).cloned().collect();
         }
-        dialect.style = Some(Style { notations: dialect.columns.iter().map(notation_of).collect(), ..style });
+        dialect.style.get_or_insert_default().notations = dialect.columns.iter().map(notation_of).collect();
         dialect.assumptions = std::mem::take(&mut assumptions);
         let unknown = ColumnStatistics::unknown(&DataType::Null, blocks.len());
         let columns = dialect.columns.iter().map(|name| (name.clone(), unknown.clone())).collect();
@@ -93,7 +94,14 @@ fn infer_columns(
     mixed_zones: &mut Vec<MixedZones>,
     unordered_text: &mut Vec<UnorderedText>,
 ) -> Result<(Vec<Field>, HashMap<String, Notation>), Failure> {
-    let (inferred, is_whole) = infer(listing, files, assumptions)?;
+    let Survey { columns: inferred, is_whole, has_empty_row } = infer(listing, files, assumptions)?;
+    // A file that has no empty row keeps the style that every release has given it, and with that its sample.
+    for TextFile { entry, dialect, .. } in files.iter_mut().filter(|_| listing.text.keep_empty_rows.is_none()) {
+        let earlier = earlier_dialect(listing, entry).filter(|it| it.has_lines_of(dialect));
+        let earlier = earlier.and_then(|it| Some(it.style.as_ref()?.keeps_empty_rows));
+        let may_have_any = earlier.unwrap_or(has_empty_row || !is_whole);
+        dialect.style.iter_mut().for_each(|style| style.keeps_empty_rows &= may_have_any);
+    }
     if inferred.has_variants() {
         let names = files.iter_mut().flat_map(|file| &mut file.dialect.columns);
         names.for_each(|name| *name = inferred.spelling(name).to_owned());
@@ -198,7 +206,7 @@ fn why_text(evidence: &Evidence, files: &[TextFile]) -> String {
 
 fn footer_of(listing: &TableFiles, file: &TextFile) -> Result<Option<Footer>, Failure> {
     match earlier_dialect(listing, file.entry) {
-        Some(it) if (it.csv, it.header_bytes) == (file.dialect.csv, file.dialect.header_bytes) => Ok(it.footer),
+        Some(it) if it.has_lines_of(&file.dialect) => Ok(it.footer),
         _ => footer::find(listing, file),
     }
 }

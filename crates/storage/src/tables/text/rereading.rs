@@ -19,7 +19,7 @@ pub fn reread_file<'a>(previous: &Index, index: &'a Index) -> Option<&'a FileEnt
         let (before, now) = (earlier.dialects.of(*places.get(entry)?), layout.dialects.of(file));
         let has_same_columns = before.columns.len() == now.columns.len()
             && before.columns.iter().zip(&now.columns).all(|(a, b)| a == b || letters(a) == letters(b));
-        let is_same = has_same_columns && (before.csv, before.header_bytes) == (now.csv, now.header_bytes);
+        let is_same = has_same_columns && before.has_lines_of(now);
         (!is_same && !before.columns.is_empty()).then_some(entry)
     })
 }

@@ -41,13 +41,17 @@ struct Surveyed {
     is_cut_short: bool,
 }
 
-/// Surveys a systematic sample of blocks, and says whether that was the whole table. Lines that may or may not be records
-/// are added to `assumptions`.
-pub fn infer(
-    listing: &TableFiles,
-    files: &[TextFile],
-    assumptions: &mut Vec<String>,
-) -> Result<(InferredColumns, bool), Failure> {
+/// What all the surveyed blocks showed.
+pub struct Survey {
+    pub columns: InferredColumns,
+    /// Whether they are the whole table.
+    pub is_whole: bool,
+    /// Whether a record of theirs has nothing but delimiters.
+    pub has_empty_row: bool,
+}
+
+/// Surveys a systematic sample of blocks. Lines that may or may not be records are added to `assumptions`.
+pub fn infer(listing: &TableFiles, files: &[TextFile], assumptions: &mut Vec<String>) -> Result<Survey, Failure> {
     let budget_bytes = SAMPLED_BLOCKS * listing.sizes.text_bytes;
     let blocks = files.iter().enumerate().flat_map(|(place, file)| file.blocks.iter().map(move |block| (place, block)));
     // A large compressed file counts as one ordinary block, so that the sample takes in many such files.
@@ -92,9 +96,10 @@ pub fn infer(
         ));
     }
     let is_whole = stride == 1 && !sampled.iter().any(|block| block.is_cut_short);
+    let has_empty_row = sampled.iter().any(|block| block.has_empty_row);
     match sampled.into_iter().find_map(|block| block.first_bad_record) {
         Some(bad_record) if guesses.is_empty() => Err(bad_record),
-        _ => Ok((guesses, is_whole)),
+        _ => Ok(Survey { columns: guesses, is_whole, has_empty_row }),
     }
 }
 
