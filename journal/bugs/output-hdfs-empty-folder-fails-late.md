@@ -1,6 +1,6 @@
 # An output onto an empty folder of HDFS is accepted, and fails once all its work is done
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of clients and connectors
@@ -11,4 +11,6 @@ ended", which was untrue. Its hidden staging folder stayed. S3 refuses a marked 
 
 **Cause.** `check_vacant` (`crates/storage/src/output/objects.rs`) looks only for files, so a folder that holds none, at any depth, seems vacant. The last rename then finds it.
 
-**Tried.** Nothing yet.
+**Fix.** The submit looks for the folder in its parent's listing, and refuses it.
+
+**Cost.** One more request for each output on HDFS.

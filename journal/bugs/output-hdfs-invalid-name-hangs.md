@@ -1,6 +1,6 @@
 # A job whose output on HDFS has a colon in its name never ends
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** a tester of clients and connectors
@@ -13,4 +13,6 @@ With `…/2026-03-01T10:30` the submit got 503, which means try again, and the c
 The staging folder has only the first 40 characters of the name (`Output::new`), so a later colon is first met after the commit, and `Output::publish` waits
 out every failure. By reading, a name that is too long for HDFS does the same.
 
-**Tried.** Nothing yet. The whole name should be checked at the submit.
+**Fix.** The submit refuses a name that has a colon, or over 255 bytes, which is HDFS's default limit.
+
+**Cost.** None.

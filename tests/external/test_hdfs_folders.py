@@ -11,8 +11,6 @@ from support.files import FIRSTLIGHT, SMALL, last_event
 from support.hdfs import running_hdfs
 
 LISTS_TOO_MUCH = known_bug("tables-hdfs-private-folder-fails-a-table", match="Permission denied")
-WAITS = known_bug("output-hdfs-invalid-name-hangs", match="neither an output nor an error")
-FAILS_LATE = known_bug("output-hdfs-empty-folder-fails-late", match="something else took")
 MODES = pytest.mark.parametrize("mode", [pytest.param(700, marks=LISTS_TOO_MUCH), pytest.param(755, id="control")])
 
 
@@ -50,8 +48,8 @@ def test_a_glob_needs_no_access_to_a_folder_that_it_does_not_match(cluster, hdfs
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param("2026-03-01T10:30", marks=WAITS),
-        pytest.param("late-deliveries-by-depot-from-2026-03-01T10:30", marks=WAITS),
+        "2026-03-01T10:30",
+        "late-deliveries-by-depot-from-2026-03-01T10:30",
         pytest.param("late-deliveries-by-depot-from-2026-03-01T10-30", id="control"),
     ],
 )
@@ -67,7 +65,7 @@ def test_an_output_whose_name_hdfs_forbids_is_refused(cluster, hdfs, name):
     assert status == (1 if ":" in name else 0)
 
 
-@pytest.mark.parametrize("name", [pytest.param("empty", marks=FAILS_LATE), "control"])
+@pytest.mark.parametrize("name", ["empty", "control"])
 def test_an_output_onto_an_empty_folder_is_written_or_refused_at_once(cluster, hdfs, name):
     if name == "empty":
         hdfs._call("PUT", f"reports/{name}", "MKDIRS")

@@ -249,7 +249,6 @@ def test_hidden_files_and_links_are_left_out(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "checksums"])
-@known_bug("tables-checksum-files-make-it-stale", match="'n': 600")
 def test_a_table_of_600_files_is_compared_with_its_folder_for_every_query(cluster, tmp_path, case):
     batches = [batch(number, 1) for number in range(601)]
     for number, rows in enumerate(batches):

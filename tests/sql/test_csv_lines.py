@@ -18,6 +18,7 @@ ROWS = [("A", 9.5), ("B", 1250.75)]
         ("# Exported on Monday, at noon\n# By the depot\n" + TABLE, ""),
         ("sep=;\n" + TABLE.replace(",", ";"), ""),
         (TABLE + "   \n\n", ""),
+        (TABLE.replace("\nB", "\n,\nB"), ""),
         (TABLE + ",,,\n, ,,\n", "--keep-empty-rows"),
     ],
 )

@@ -67,6 +67,9 @@ impl AllowedOutputs {
             if let Some(finished) = super::objects::finished_output_around(&address, &outermost)? {
                 return Err(inside(target, finished));
             }
+            if address.has_folders() {
+                check_on_hdfs(&address)?;
+            }
             return super::objects::check_vacant(&address).map(|()| address.to_string());
         }
         let path = Path::new(target);
@@ -154,4 +157,21 @@ fn inside(target: &str, finished: impl std::fmt::Display) -> Failure {
         "cannot write to {target}: it is inside {finished}, which its {SUCCESS} file marks as another job's finished \
          output, and would change that job's answer; name a folder outside it"
     ))
+}
+
+/// Fails if HDFS would refuse the last rename, which comes only after the job's commit.
+fn check_on_hdfs(target: &Address) -> Result<(), Failure> {
+    const NAME_BYTES_MAX: usize = 255;
+    if target.key().parts().any(|name| name.as_ref().contains(':') || name.as_ref().len() > NAME_BYTES_MAX) {
+        return Err(Failure::Permanent(format!(
+            "cannot write the output {target}: give it a name with no colon and at most {NAME_BYTES_MAX} bytes, as HDFS needs"
+        )));
+    }
+    let (Some(parent), key) = (target.folders_above().last(), target.key().clone()) else { return Ok(()) };
+    // Only its parent's listing shows a folder that has no files. A parent may be missing, or be closed to listing.
+    let is_folder = crate::objects::wait(async move {
+        let level = parent.store().list_with_delimiter(Some(parent.key())).await;
+        Ok(level.is_ok_and(|level| level.common_prefixes.contains(&key)))
+    });
+    if is_folder? { Err(super::objects::occupied(target)) } else { Ok(()) }
 }

@@ -94,7 +94,7 @@ impl FileList {
     }
 }
 
-/// The definition of an upload, with options that keep the lines that it was read with. Nobody can give them later, so a
+/// The definition of an upload, with options that keep the first and last lines that it was read with. Nobody can give them later, so a
 /// doubt about its lines would make it unreadable.
 fn with_lines_settled(layout: &Layout) -> TableDefinition {
     let mut definition = layout.definition.clone();
@@ -103,7 +103,6 @@ fn with_lines_settled(layout: &Layout) -> TableDefinition {
         let header = [("a header", CsvHeader::First), ("a record", CsvHeader::None)].into_iter();
         let header = header.filter(|(what, _)| was_taken_for(*what)).map(|(_, header)| header);
         definition.csv.header = definition.csv.header.into_iter().chain(header).next();
-        definition.text.keep_empty_rows.get_or_insert(false);
         definition.text.keep_totals.get_or_insert(true);
     }
     definition

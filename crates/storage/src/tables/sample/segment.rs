@@ -271,8 +271,8 @@ impl Table {
             let has_backslashes = layout.dialects.has_quoting(CsvQuoting::Backslash);
             described = postcard::to_extend(&(csv, has_backslashes), described).map_err(unreadable)?;
         }
-        if *text != TextOptions::default() {
-            // What becomes of a line of totals is in its file's dialect.
+        // What becomes of a line of totals is in its file's dialect.
+        if *text != (TextOptions { keep_totals: text.keep_totals, ..TextOptions::default() }) {
             let TextOptions {
                 date_format,
                 null_markers,

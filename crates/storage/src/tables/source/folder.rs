@@ -33,6 +33,9 @@ use crate::tables::names::is_known_not_to_be_data;
 use crate::tables::refresh::with_lost_files;
 use crate::tables::{Table, build, is_same_place, text};
 
+/// Each file of a small table may have a few checksums beside it.
+const CHEAP_NAMES_MAX: usize = 4 * CHEAP_FILES_MAX;
+
 /// HDFS takes a request for each folder.
 const CHEAP_HDFS_FOLDERS_MAX: usize = 32;
 
@@ -156,7 +159,10 @@ impl FolderSource {
         let is_costly_in = |store: &Address| {
             is_slow_to_list(listed) || store.has_folders() && folders().len() > CHEAP_HDFS_FOLDERS_MAX
         };
-        listed.len() <= CHEAP_FILES_MAX && !self.address.as_ref().is_some_and(is_costly_in)
+        let data_files = listed.iter().filter(|file| has_data(file)).count();
+        data_files <= CHEAP_FILES_MAX
+            && listed.len() <= CHEAP_NAMES_MAX
+            && !self.address.as_ref().is_some_and(is_costly_in)
     }
 }
 

@@ -168,7 +168,10 @@ impl Dialect {
             (None, _) => record.bytes.trim_ascii().is_empty(),
             _ if self.columns.len() == 1 => false,
             (_, None) => record.bytes.is_empty(),
-            (_, Some(style)) if self.is_empty_row(record) => !style.keeps_empty_rows,
+            (Some(csv), Some(style)) if self.is_empty_row(record) => {
+                !style.keeps_empty_rows
+                    || record.bytes.split(|&byte| byte == csv.delimiter).count() != self.columns.len()
+            }
             _ => record.bytes.iter().all(|&byte| byte == b' '),
         };
         let is_in_footer =
