@@ -231,4 +231,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_sealed_tables.py::test_the_migration_keeps_every_row_and_sample` asks again after 3 s. Second reader, by reading: stricter, though that may miss a slow rebuild.
 - `tests/sql/test_csv.py`: 17 doubtful first lines, and the three that pandas writes, demanded a warning beside a wrong count. They now demand a refusal, and the same count with the option. The line of totals in `test_text_values.py` moved likewise, to `test_csv_footers.py`. Awaiting a second reader.
 - `tests/sql/test_lakes.py`, `test_lake_specs.py`, `test_lake_identities.py` and `tests/faults/test_living_lakes.py` give `newest_metadata` where they add pyiceberg's roots, and demand the same. Awaiting a second reader.
-- `tests/faults/test_upgrades.py::check_tables` no longer demands that a folder's table keeps its version's digest, since the upgrade must index it again. Its columns, sizes and sample must still be the same. Awaiting a second reader.
+- `tests/faults/test_upgrades.py::check_tables` no longer demands that a folder's table keeps its version's digest, since the upgrade must index a text table again. Its columns, sizes and sample must still be the same. Awaiting a second reader.

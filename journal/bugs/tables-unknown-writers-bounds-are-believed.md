@@ -10,7 +10,7 @@
 
 **Cause.** Bounds are believed unless their writer is listed, and are never checked against rows.
 
-**Fix.** Bounds and counts of NULLs are believed only from listed writers, and the upgrade indexes Parquet tables again.
+**Fix.** Bounds and counts of NULLs are believed only from listed writers, but [an earlier index keeps its own](tables-old-index-keeps-unknown-bounds.md).
 [Rows are still not checked against bounds](../695-asking-about-doubtful-files.md#bounds), so a false footer that names a listed writer is believed.
 
 **Cost.** No block of any other writer is skipped, and its estimates have no bounds to use.

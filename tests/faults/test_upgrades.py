@@ -58,7 +58,7 @@ def check_sampled_again(api: Api, before: dict) -> None:
 def check_tables(api: Api, told: dict, sampled_again: str | None) -> None:
     added = {table["name"]: table for table in told["tables"] if not table["name"].startswith(("scans", "pings"))}
     for name in added.keys() - {sampled_again}:
-        # The upgrade indexes the table again, and a folder's version is the digest of its index.
+        # The upgrade indexes a text table again, and a folder's version is the digest of its index.
         for changed in ("as_of", "version"):
             (added[name].get("source") or {}).pop(changed, None)
         assert_has_all_of(api.json("GET", f"/v1/tables/{name}"), added[name])
