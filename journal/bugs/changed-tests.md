@@ -233,3 +233,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_views.py::test_a_read_only_transaction_changes_nothing` and `tests/api/test_change_conflicts.py::test_a_begin_that_lacks_its_semicolon_is_refused` began transactions at isolation levels that [were never given](clients-isolation-is-not-given.md), and are now refused. They ask for `READ COMMITTED`, with the same demands. Awaiting a second reader.
 - `tests/sql/slt/floats.slt` demanded `0.0` of `least(-0.0, 2)`, which [was the bug](sql-signed-zero-unions-and-hugeints.md). It demands DuckDB's `-0.0`. Awaiting a second reader.
 - `tests/sql/test_file_types.py::test_a_parquet_output_keeps_timestamps_that_are_in_seconds` demanded a `Z` on a `TIMESTAMP` in a map's text, which [marked a local time as UTC](clients-nested-local-times-are-marked-utc.md). It demands the same text without it. Awaiting a second reader.
+- `tests/sql/test_csv.py`: 17 doubtful first lines, and the three that pandas writes, demanded a warning beside a wrong count. They now demand a refusal, and the same count with the option. The line of totals in `test_text_values.py` moved likewise, to `test_csv_footers.py`. Awaiting a second reader.
+- `tests/sql/test_lakes.py`, `test_lake_specs.py`, `test_lake_identities.py` and `tests/faults/test_living_lakes.py` give `newest_metadata` where they add pyiceberg's roots, and demand the same. Awaiting a second reader.
+- `tests/faults/test_upgrades.py::check_tables` no longer demands that a folder's table keeps its version's digest, since the upgrade must index a text table again. Its columns, sizes and sample must still be the same. Awaiting a second reader.

@@ -239,7 +239,6 @@ def test_a_damaged_index_is_made_again(tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "equals_sign", "hard_link"])
-@known_bug("tables-hidden-file-or-link-counts", match="'n': 2000")
 def test_hidden_files_and_links_are_left_out(cluster, tmp_path, case):
     batches = small_files(cluster, tmp_path, [1000])
     if case == "hard_link":
@@ -250,7 +249,6 @@ def test_hidden_files_and_links_are_left_out(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "checksums"])
-@known_bug("tables-checksum-files-make-it-stale", match="'n': 600")
 def test_a_table_of_600_files_is_compared_with_its_folder_for_every_query(cluster, tmp_path, case):
     batches = [batch(number, 1) for number in range(601)]
     for number, rows in enumerate(batches):

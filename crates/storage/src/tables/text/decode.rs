@@ -162,16 +162,21 @@ impl TextDecoder {
 }
 
 impl Dialect {
-    /// Whether a record is data, as opposed to the header, a line above it, or a blank line.
+    /// Whether a record is data, as opposed to the header, a line above it, a blank line, or the footer.
     pub(super) fn is_data(&self, record: &Record) -> bool {
         let is_blank = match (self.csv, &self.style) {
             (None, _) => record.bytes.trim_ascii().is_empty(),
             _ if self.columns.len() == 1 => false,
             (_, None) => record.bytes.is_empty(),
-            (_, Some(style)) if self.is_empty_row(record) => !style.keeps_empty_rows,
+            (Some(csv), Some(style)) if self.is_empty_row(record) => {
+                !style.keeps_empty_rows
+                    || record.bytes.split(|&byte| byte == csv.delimiter).count() != self.columns.len()
+            }
             _ => record.bytes.iter().all(|&byte| byte == b' '),
         };
-        !is_blank && record.place.start >= self.header_bytes
+        let is_in_footer =
+            self.footer.is_some_and(|it| (record.block_start, record.place.start) >= (it.block_start, it.start));
+        !is_blank && !is_in_footer && record.place.start >= self.header_bytes
     }
 
     /// Whether a line of CSV has delimiters, and otherwise only spaces.

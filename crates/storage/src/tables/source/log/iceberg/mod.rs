@@ -26,12 +26,12 @@ pub(super) use self::metadata::{FOLDER as LOG_FOLDER, is_named_directly, is_root
 use super::{Commit, DataFile, refusal};
 
 pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
-    let metadata = Metadata::load(&definition.path)?;
+    let metadata = Metadata::load(definition)?;
     let (snapshot, schema) = match &definition.snapshot {
         Some(name) => named_snapshot(&metadata, name).map(|(snapshot, schema)| (Some(snapshot), schema))?,
         None => (metadata.table.current_snapshot().cloned(), metadata.table.current_schema().clone()),
     };
-    let Metadata { state, polled_files, .. } = metadata;
+    let state = metadata.state;
     let files = Files::new(metadata, schema)?;
     let root = files.root_with(files.schema.as_struct().fields())?;
     let entries = snapshot.as_ref().map_or(Ok(Vec::new()), |snapshot| files.entries_of(snapshot))?;
@@ -46,15 +46,7 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
     });
     // Iceberg itself writes -1 for a table that has no snapshot yet.
     let name = snapshot.map_or(-1, |snapshot| snapshot.snapshot_id()).to_string();
-    Ok(Commit {
-        is_mirrored: false,
-        name,
-        state,
-        polled_files,
-        root,
-        files: files.collect(),
-        deletes: Box::new(deletes),
-    })
+    Ok(Commit { is_mirrored: false, name, state, root, files: files.collect(), deletes: Box::new(deletes) })
 }
 
 /// The snapshot that has this id, tag or branch, and its schema. Only a branch has the table's current one.
