@@ -38,7 +38,6 @@ def on_s3(server, tmp_path, **options):
 
 
 @pytest.mark.parametrize("reply", ["no_bucket", "slow_down"], ids=["not_found", "control"])
-@known_bug("streams-passing-404-halts", match=r"'failed'\) == \(None")
 @repeated(3)
 def test_a_stream_and_its_query_outlive_a_store_that_says_404_for_a_while(s3_server, tmp_path, reply):
     with on_s3(s3_server, tmp_path, nodes=2) as (cluster, proxy):

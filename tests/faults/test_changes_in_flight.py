@@ -13,7 +13,6 @@ import pytest
 
 from api.test_change_outcomes import Relay
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.files import SMALL
@@ -67,7 +66,6 @@ def test_a_change_whose_write_is_on_its_way_is_reported_as_in_doubt(tmp_path, fa
 
 
 @cases("one_bit")
-@known_bug("saved-damage-before-the-seal", match="other rows were saved")
 def test_a_part_that_is_damaged_before_its_job_ends_gives_no_other_rows(tmp_path, case):
     earlier, is_armed = set(), threading.Event()
 

@@ -8,7 +8,6 @@ import pytest
 
 from faults.test_revoked_tokens import Link
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.machines import Nodes
 from support.operating import upload
@@ -53,7 +52,6 @@ def test_a_revoked_administrator_changes_nothing(tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "mistyped"])
-@known_bug("cluster-mistyped-store-founds-another", match="it is ready")
 def test_a_node_with_a_wrong_store_does_not_start(tmp_path, case):
     """The control has the right spelling, and a folder that is not mounted."""
     with (

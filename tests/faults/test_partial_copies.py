@@ -8,16 +8,12 @@ import pytest
 from faults.test_stream_recovery import start_anew
 from support import streams
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.machines import SMALL
 from support.scans import PER_SECOND, create, deliver, tabled, windows, within
 
-NO_FOLDERS = known_bug("streams-log-needs-its-empty-folders", match="cannot use the log")
-NO_NUMBERS = known_bug("windows-recovery-without-their-numbers", match="was used before")
 
-
-@pytest.mark.parametrize("case", [pytest.param("files_only", marks=NO_FOLDERS), "control"])
+@pytest.mark.parametrize("case", ["files_only", "control"])
 def test_a_stream_goes_on_after_a_restore_of_every_file(firstlight, tmp_path, case):
     """A backup that went through an object store, as by `aws s3 sync` or `rclone`, has no empty folders."""
     with running_cluster(firstlight, tmp_path, nodes=1, **SMALL) as cluster:
@@ -45,7 +41,7 @@ def test_a_stream_goes_on_after_a_restore_of_every_file(firstlight, tmp_path, ca
         assert within(60, lambda: tabled(cluster.api) == 2)
 
 
-@pytest.mark.parametrize("case", [pytest.param("unfinished", marks=NO_NUMBERS), "control"])
+@pytest.mark.parametrize("case", ["unfinished", "control"])
 def test_a_recovery_before_the_last_of_the_folder_has_come_uses_no_number_twice(firstlight, tmp_path, case):
     """A move between prefixes of a bucket goes in the order of the keys, and `window-numbers/` is the last."""
     with running_cluster(firstlight, tmp_path, nodes=1, **SMALL) as cluster:

@@ -122,7 +122,6 @@ def send_seconds(api: Api, seconds, first_id: int) -> None:
 
 
 @pytest.mark.parametrize("case", ["control", "trimmed"])
-@known_bug("windows-numbers-reused-after-a-restore", match=r"\} == \{\}")
 def test_a_name_and_a_number_never_stand_for_two_windows(cluster, tmp_path, case):
     create(cluster.api, "1s", partitions=1)
     cluster.api.submit(FIRST_IDS, name="busy", since="start")
@@ -146,7 +145,6 @@ def test_a_name_and_a_number_never_stand_for_two_windows(cluster, tmp_path, case
 
 
 @pytest.mark.parametrize("case", ["control", "trimmed"])
-@known_bug("windows-numbers-reused-after-a-restore", match=r"assert \{15, 16")
 def test_a_topics_sink_skips_no_new_window_after_a_restore(tmp_path, case):
     with ExitStack() as stack:
         kafka = stack.enter_context(running_kafka(tmp_path / "kafka", size=1, controllers=1))
@@ -180,7 +178,6 @@ def test_a_topics_sink_skips_no_new_window_after_a_restore(tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "altered"])
-@known_bug("streams-stuck-behind-a-restore", match="(?s)watermark.*running")
 def test_restored_stores_read_the_later_records_from_the_log_or_say_why_not(cluster, tmp_path, case):
     create(cluster.api, "1s", partitions=1)
     send_seconds(cluster.api, range(5), 0)
@@ -197,7 +194,6 @@ def test_restored_stores_read_the_later_records_from_the_log_or_say_why_not(clus
 
 
 @pytest.mark.parametrize("case", ["control", "dropped"])
-@known_bug("streams-stuck-behind-a-restore", match="(?s)watermark.*running")
 def test_a_stream_that_a_restore_brings_back_takes_records_or_says_why_not(cluster, tmp_path, case):
     create(cluster.api, "1s", partitions=1)
     send_seconds(cluster.api, range(5), 0)
@@ -219,7 +215,6 @@ def test_a_stream_that_a_restore_brings_back_takes_records_or_says_why_not(clust
 
 
 @pytest.mark.parametrize("case", ["control", "accepted before"])
-@known_bug("streams-one-acceptance-covers-all", match=r"False = .*range\(10, 15\)")
 def test_no_node_starts_on_stores_that_a_log_is_ahead_of(cluster, tmp_path, case):
     def go_back_past_a_trim(seconds: range, backup: Path) -> bool:
         back_up_both_stores(cluster, backup)

@@ -22,7 +22,6 @@ def etcd(tmp_path):
 
 @trigger("etcd-lost")
 @pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
-@known_bug("saved-names-are-lost-with-etcd", match="no table named goals")
 def test_what_was_saved_keeps_its_name(tmp_path, etcd, kind, triggered):
     with Nodes(tmp_path, etcd=etcd.endpoints) as nodes:
         assert nodes.start("a").run(f"CREATE {kind} goals AS SELECT 1 AS n")[-1]["type"] == "final"

@@ -47,7 +47,6 @@ def in_place_of(store: Path, other: Path):
 
 
 @pytest.mark.parametrize("case", ["old_copy-table", "old_copy-upload", "old_copy-view", "control-table"])
-@known_bug("store-old-copy-takes-writes", match="cannot list .*/rows|lost from the store")
 def test_what_is_saved_while_the_store_is_not_the_real_one_is_refused_or_kept(tmp_path, case):
     fault, kind = case.split("-")
     with running_cluster(Firstlight(), tmp_path, "etcd", nodes=2, **SMALL) as cluster:

@@ -64,7 +64,6 @@ def copy_of_the_stopped_store(cluster: Cluster) -> Path:
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes", match=r"\(\[1, 2, 3\], None\) ==")
 def test_running_totals_outlive_a_visit_of_an_old_copy_of_the_store(cluster, case):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")
@@ -83,7 +82,6 @@ def test_running_totals_outlive_a_visit_of_an_old_copy_of_the_store(cluster, cas
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes", match="shared store")
 def test_published_windows_outlive_a_visit_of_an_old_copy_of_the_store(cluster, case):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")
@@ -143,7 +141,6 @@ def test_a_query_that_has_lost_its_running_totals_goes_on_or_fails(cluster, case
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes", match="cannot list .*/saved/")
 def test_what_is_saved_during_a_visit_of_an_old_copy_of_the_store_is_kept_or_refused(cluster, case):
     api = cluster.api
     cluster.sql("CREATE TABLE goals AS SELECT 1 AS n")
@@ -157,7 +154,6 @@ def test_what_is_saved_during_a_visit_of_an_old_copy_of_the_store_is_kept_or_ref
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes", raises=RefusedError, match="there is no job")
 def test_an_earlier_result_outlives_a_visit_of_an_old_copy_of_the_store(tmp_path, case):
     """An ended job moves to the store after a quarter of the retention, and by default after three minutes."""
     with running_cluster(Firstlight(), tmp_path, nodes=1, node_options=("--retention", "80s"), **SMALL) as cluster:
@@ -171,7 +167,6 @@ def test_an_earlier_result_outlives_a_visit_of_an_old_copy_of_the_store(tmp_path
 
 
 @pytest.mark.parametrize("case", ["old_copy", "control"])
-@known_bug("store-old-copy-takes-writes", match="cannot list")
 def test_a_stream_that_is_created_during_a_visit_of_an_old_copy_of_the_store_can_be_read(cluster, case):
     api, copy = cluster.api, copy_of_the_stopped_store(cluster)
     with visit(cluster, copy, case):
@@ -188,7 +183,6 @@ def test_a_stream_that_is_created_during_a_visit_of_an_old_copy_of_the_store_can
 
 
 @pytest.mark.parametrize("case", ["running_nodes", "control"])
-@known_bug("windows-lost-after-an-accepted-loss", match="shared store")
 def test_windows_that_are_published_after_an_accepted_loss_stay(cluster, case):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")
@@ -234,7 +228,6 @@ def test_a_damaged_file_that_can_be_made_again_is(cluster, file):
 
 
 @pytest.mark.parametrize("case", ["a_moment_behind", "control"])
-@known_bug("streams-store-a-moment-behind", match="the log holds 0 batches")
 def test_a_store_that_goes_back_by_a_moment_loses_no_record_that_the_log_still_holds(cluster, tmp_path, case):
     """As when a file server fails over to its replica."""
     api, store, node, copy = cluster.api, cluster.store_folder, cluster.nodes[0].pid, tmp_path / "copy"

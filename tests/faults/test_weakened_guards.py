@@ -66,7 +66,6 @@ def test_a_cancelled_regular_expression_restarts_no_node(tmp_path, length):
 
 
 @trigger("etcd-lost")
-@known_bug("security-revocation-is-lost-with-etcd", match="an administrator's again")
 def test_a_revoked_first_token_stays_revoked(tmp_path, triggered):
     """The node starts again with the same settings and the same shared store. It may also refuse to start."""
 

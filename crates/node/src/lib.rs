@@ -38,6 +38,7 @@ mod sinks;
 mod streams;
 mod worker;
 
+pub use cluster::revocations::Revocations;
 pub use cluster::versions::BUILD;
 pub use firstlight_compute::budget::{Counting, runaway};
 pub use firstlight_programs::Registry;

@@ -40,7 +40,7 @@ pub async fn start_with(settings: Settings, programs: Registry) -> anyhow::Resul
     let ingest_bytes = settings.ingest_bytes();
     // The first token is stored before the node joins, so whoever sees this member can already use that token.
     let (node, listeners, tokens) =
-        Node::start_for(settings, programs, |meta| Tokens::open(meta, first_digest)).await?;
+        Node::start_for(settings, programs, |meta, revocations| Tokens::open(meta, revocations, first_digest)).await?;
     let (api, tokens) = (node.api(), Arc::new(tokens));
 
     let postgres = postgres::Server::new(&api, tokens.clone(), quotas.clone(), listeners.tls.clone());

@@ -16,6 +16,7 @@ pub mod ipc;
 pub mod meta;
 pub mod objects;
 pub mod output;
+mod part_digest;
 pub mod private;
 pub mod retry;
 pub mod secrets;

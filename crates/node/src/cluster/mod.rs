@@ -30,6 +30,7 @@ pub(crate) mod membership;
 pub(crate) mod migrations;
 pub(crate) mod quarantine;
 pub(crate) mod records;
+pub(crate) mod revocations;
 pub(crate) mod rollback;
 pub(crate) mod secret;
 pub(crate) mod starting;

@@ -20,15 +20,18 @@
 //! record names a later one. So the real store always has it, and an old copy lacks it, whatever other markers it gets.
 //! An old copy that the operator accepts gets that marker, and so becomes the real store, only after the loss is counted.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stored::{RecordReader, encode};
 use firstlight_storage::meta::{MetaStore, Put, Version};
 use firstlight_storage::objects::{Priority, with_urgency};
-use firstlight_storage::shared::SharedStore;
+use firstlight_storage::shared::{SharedStore, Witness};
 use futures::TryFutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -64,12 +67,43 @@ struct StoredCluster {
     version: Version,
 }
 
+/// What this node has learned from the cluster's record.
+#[derive(Default)]
+struct Known {
+    accepted_losses: u64,
+    /// When the last check that passed began, and the heartbeat that the record named as seen.
+    checked: Option<(Instant, u64)>,
+}
+
 /// Compares one cluster's metadata store with its shared store.
 #[derive(Clone)]
 pub(crate) struct RollbackDetector {
     meta: MetaStore,
     store: SharedStore,
     cluster_id: u64,
+    known: Arc<Mutex<Known>>,
+}
+
+impl std::fmt::Debug for RollbackDetector {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&folder_of(self.cluster_id))
+    }
+}
+
+impl Witness for RollbackDetector {
+    fn vouch(&self, age_max: Duration) -> BoxFuture<'_, Result<(), Failure>> {
+        Box::pin(async move {
+            let recent = self.known.lock().checked.filter(|(began, _)| began.elapsed() < age_max);
+            match recent {
+                Some((_, seen)) if self.store.first_missing(&[marker_key(seen)]).await?.is_none() => Ok(()),
+                _ => self.check().await.map(drop),
+            }
+        })
+    }
+
+    fn accepted_losses(&self) -> u64 {
+        self.known.lock().accepted_losses
+    }
 }
 
 impl RollbackDetector {
@@ -84,7 +118,8 @@ impl RollbackDetector {
         if cluster.marked.is_none() && !retry_step(meta, || store.list(MARKERS)).await?.is_empty() {
             retry_step(meta, || store.write_identity(name)).await?;
         }
-        let detector = RollbackDetector { meta: meta.clone(), store: store.identified(), cluster_id };
+        let detector =
+            RollbackDetector { meta: meta.clone(), store: store.identified(), cluster_id, known: Arc::default() };
         retry_step(meta, || detector.store.check_identity().and_then(|()| detector.check())).await?;
         Ok(detector)
     }
@@ -101,9 +136,14 @@ impl RollbackDetector {
         Ok(())
     }
 
-    /// The cluster's own part of the shared store.
-    pub(crate) fn store(&self) -> &SharedStore {
-        &self.store
+    /// The cluster's own part of the shared store, which takes no old copy for the real one.
+    pub(crate) fn store(&self) -> SharedStore {
+        self.store.clone().witnessed_by(Arc::new(self.clone()))
+    }
+
+    /// The same part, for writes that nothing relies on, and that must not wait for the metadata store.
+    pub(crate) fn unwitnessed_store(&self) -> SharedStore {
+        self.store.clone()
     }
 
     /// Completes, with what to tell the operator, once the metadata store is known to have gone back in time.
@@ -111,40 +151,8 @@ impl RollbackDetector {
         self.meta.rolled_back().await
     }
 
-    /// Fails while an old copy of the shared store is mounted in its place. Such a copy has the cluster's id, and takes
-    /// writes that are gone once the real store is back. Only a folder can be swapped under a running node.
-    pub(crate) async fn check_mount(&self) -> Result<(), Failure> {
-        self.check_mount_since(u64::MAX).await
-    }
-
-    /// As [`RollbackDetector::check_mount`], and also fails if there have been more than these `accepted_losses`.
-    pub(crate) async fn check_mount_since(&self, accepted_losses: u64) -> Result<(), Failure> {
-        if self.store.address().is_some() {
-            return Ok(());
-        }
-        self.store.check_identity().await?;
-        if self.check().await?.1.accepted_losses > accepted_losses {
-            return Err(Failure::Transient("an old copy of the shared store has been accepted".to_owned()));
-        }
-        Ok(())
-    }
-
-    /// Runs `read`. If that finds data lost, it is believed only if it does so again, between two checks of the mount: an
-    /// old copy of the store lacks what the real one has.
-    pub(crate) async fn read_from_real_store<T, Reading: Future<Output = Result<T, Failure>>>(
-        &self,
-        read: impl Fn() -> Reading,
-    ) -> Result<T, Failure> {
-        match read().await {
-            Err(Failure::Permanent(_)) => self.check_mount().await?,
-            outcome => return outcome,
-        }
-        let outcome = read().await;
-        self.check_mount().await.and(outcome)
-    }
-
-    /// How often the operator has accepted an old copy of the shared store.
-    pub(crate) async fn accepted_losses(&self) -> Result<u64, Failure> {
+    /// How often the operator has accepted an old copy of the shared store, by now.
+    pub(crate) async fn count_accepted_losses(&self) -> Result<u64, Failure> {
         Ok(read(&self.meta).await?.map_or(0, |cluster| cluster.accepted_losses))
     }
 
@@ -172,11 +180,12 @@ impl RollbackDetector {
     }
 
     /// Like [`RollbackDetector::mark`], but waits for another's heartbeat, so that many callers cause no more writes.
+    /// It also waits until the record names that one as seen, so that no earlier copy of the shared store passes either.
     pub(crate) async fn wait_until_marked(&self) -> Result<(), Failure> {
         let count = read(&self.meta).await?.map_or(0, |cluster| cluster.record.heartbeats);
         for _ in 0..PERIODS_AWAITED {
             sleep(HEARTBEAT_PERIOD).await;
-            if self.check().await?.0.iter().any(|key| count_of(key) > Some(count)) {
+            if self.check().await?.1.marked > Some(count) {
                 return Ok(());
             }
         }
@@ -215,7 +224,7 @@ impl RollbackDetector {
     /// Fails if a marker is ahead of the count, or the one that was last seen is missing. The markers are read first, so
     /// a heartbeat between the two reads cannot make the count seem to be behind.
     async fn check(&self) -> Result<(Vec<String>, StoredCluster), Failure> {
-        let mut seen_before_listing = None;
+        let (began, mut seen_before_listing) = (Instant::now(), None);
         loop {
             let markers = self.store.list(MARKERS).await?;
             let lost = || self.meta.report_rollback("it has lost the cluster's id");
@@ -237,6 +246,9 @@ impl RollbackDetector {
                     || takes_later_markers && first_markers(&markers).filter(|&count| count > heartbeat).count() >= 2
             };
             if has_reached(seen) || seen_before_listing.is_some_and(has_reached) {
+                let mut known = self.known.lock();
+                known.accepted_losses = known.accepted_losses.max(cluster.accepted_losses);
+                known.checked = Some((began, seen));
                 return Ok((markers, cluster));
             }
             // Only a marker that the record named both before and after the listing must be in it.
@@ -358,14 +370,14 @@ mod tests {
     async fn an_old_copy_is_refused_though_a_slow_heartbeat_marks_the_last_count_seen_in_it() {
         let (dir, real) = new_cluster().await;
         let root = SharedStore::open(&dir.path().join("copy").to_string_lossy()).unwrap();
-        let copy = RollbackDetector { meta: real.meta.clone(), store: root, cluster_id: real.cluster_id };
+        let copy = RollbackDetector { store: root, ..real.clone() };
         copy.store.write_identity("store").await.unwrap();
         let (markers, cluster) = real.check().await.unwrap();
         real.beat().await.unwrap();
         real.beat().await.unwrap();
         copy.raise(&markers, cluster).await.unwrap();
-        assert!(copy.check_mount().await.is_err());
-        real.check_mount().await.unwrap();
+        assert!(copy.vouch(Duration::ZERO).await.is_err());
+        real.vouch(Duration::ZERO).await.unwrap();
     }
 
     #[tokio::test]
@@ -376,7 +388,7 @@ mod tests {
         let ((_, winner), (markers, loser)) = (detector.check().await.unwrap(), detector.check().await.unwrap());
         detector.raise(&old_markers, winner).await.unwrap();
         detector.raise_and_prune(&markers, loser).await.unwrap();
-        detector.check_mount().await.unwrap();
+        detector.vouch(Duration::ZERO).await.unwrap();
         detector.beat().await.unwrap();
         detector.beat().await.unwrap();
         assert_eq!(detector.store.list(MARKERS).await.unwrap(), [marker_key(4), marker_key(5)]);
@@ -389,7 +401,7 @@ mod tests {
         let ((_, winner), (markers, loser)) = (detector.check().await.unwrap(), detector.check().await.unwrap());
         detector.accept_loss(winner, 1).await.unwrap();
         detector.raise(&markers, loser).await.unwrap();
-        detector.check_mount().await.unwrap();
+        detector.vouch(Duration::ZERO).await.unwrap();
     }
 
     #[tokio::test(flavor = "multi_thread")]
@@ -397,7 +409,7 @@ mod tests {
         let (_dir, detector) = new_cluster().await;
         let beat_often = async || {
             for _ in 0..20 {
-                let checked = detector.beat().await.and(detector.check_mount().await);
+                let checked = detector.beat().await.and(detector.vouch(Duration::ZERO).await);
                 assert!(!checked.is_err_and(|failure| failure.to_string().contains("gone back in time")));
             }
         };

@@ -60,7 +60,9 @@ impl CarriedState {
             let key = carried_key(&self.job, seq, epoch);
             self.records.store().put(&key, stored::encode(carried)).await?;
             let before = self.latest.lock().replace(Saved { seq, key, carried: carried.clone() });
-            *self.superseded.lock() = before.map(|saved| saved.key);
+            if let Some(before) = before.filter(|before| before.seq != seq) {
+                *self.superseded.lock() = Some(before.key);
+            }
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use firstlight_compute::{ArrowRows, ProgramAnswer};
+use firstlight_compute::{ArrowRows, Carried, ProgramAnswer};
 use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
 use firstlight_model::stream::{Decision, Loss, MIN_TIME, Position};
 use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
@@ -86,8 +86,10 @@ pub(super) struct WindowDriver {
     carried_state: CarriedState,
     /// When the pin next advances. A new coordinator does not wait, since it may not last for a whole period.
     pin_due_at: Mutex<Instant>,
-    /// Set once this coordinator's epoch start is stored.
-    epoch_start_saved: OnceCell<()>,
+    /// Where this coordinator's windows begin.
+    epoch_start: OnceLock<EpochStart>,
+    /// How many losses had been accepted when that and the reservation were last stored. Another may have taken both.
+    recorded_at_losses: Mutex<Option<u64>>,
     /// The first window number that this coordinator has not reserved.
     reserved_until: Mutex<u64>,
 }
@@ -127,7 +129,8 @@ impl WindowDriver {
             late_records: LateRecords::new(&runner.records, job),
             carried_state: CarriedState::new(&runner.records, job),
             pin_due_at: Instant::now().into(),
-            epoch_start_saved: OnceCell::new(),
+            epoch_start: OnceLock::new(),
+            recorded_at_losses: Mutex::default(),
             reserved_until: Mutex::new(0),
         }))
     }
@@ -152,8 +155,7 @@ impl WindowDriver {
                 held.lock().clone_from(&watches);
                 continue;
             }
-            let search = || self.rollback_detector.read_from_real_store(|| self.next_frontier(&from, &progress));
-            let (next, records) = self.retry_for_ever(search).await?;
+            let (next, records) = self.retry_for_ever(|| self.next_frontier(&from, &progress)).await?;
             let (is_due, closes_window) = (Instant::now() >= due_at, next.first_open > from.first_open);
             // Report a halted partition only after every window that can still close has been emitted.
             if is_due && !closes_window && !next.is_behind {
@@ -177,7 +179,7 @@ impl WindowDriver {
         first_seq: u64,
         epoch: u32,
     ) -> Result<WindowCutOutcome, Failure> {
-        let WindowDriver { store, loader, job, .. } = &*self;
+        let WindowDriver { loader, job, .. } = &*self;
         let finish = async || {
             let (program, partial_results, coverage) =
                 (loader.program(job).await?, partial_results.clone(), coverage_of(&commit));
@@ -194,19 +196,6 @@ impl WindowDriver {
         let emitted =
             EmittedWindows { saved: answers.closed.len() as u64, until: answers.until, last_held: answers.last_held };
 
-        // Record where this epoch's windows begin, once, so that readers can tell which epoch published each window.
-        if emitted.saved > 0 {
-            let save = || window_store::save_epoch_start(store, job, EpochStart { seq: first_seq, epoch });
-            let last = (first_seq - 1 + emitted.saved, epoch);
-            let records = futures::future::try_join4(
-                self.epoch_start_saved.get_or_try_init(|| self.retry_for_ever(save)),
-                self.reserve_numbers(self.continuous.windows_before + last.0),
-                self.retry_for_ever(|| self.carried_state.save(last, &answers.carried)),
-                // A backup of the metadata store that lacks the decisions behind these windows could give them other rows.
-                self.retry_for_ever(|| self.rollback_detector.mark()),
-            );
-            with_urgency(objects::Priority::Vital, records).await?;
-        }
         let ends =
             Vec::from_iter(answers.closed.iter().map(|&(window, _)| self.continuous.windowing.bounds(window).end));
         let count_late = async || {
@@ -217,7 +206,7 @@ impl WindowDriver {
         let late_records = self.retry_for_ever(count_late).await?;
         // Each event is encoded once, outside the retry loop. A write that seemed to fail but lands late therefore has
         // the same bytes as the one that succeeded.
-        let save = async |((window, finished), seq): ((WindowId, Result<ProgramAnswer, String>), u64)| {
+        let encode = |((window, finished), seq): ((WindowId, Result<ProgramAnswer, String>), u64)| {
             let error = finished.as_ref().err().cloned();
             let finished = finished.unwrap_or_else(|_| ProgramAnswer::empty());
             let (OpenWindow { start, end, row_count, rows }, counters) = self.with_bounds(window, finished);
@@ -233,17 +222,60 @@ impl WindowDriver {
                 skipped_records: job.skipped_in_joined.get().copied().filter(|&skipped| skipped > 0),
                 counters,
             };
-            let event = EncodedEvent::new(Event::Window(window));
-            self.retry_for_ever(|| window_store::save(store, job, (seq, epoch), &event)).await
+            EncodedEvent::new(Event::Window(window))
         };
-        let closed = futures::stream::iter(answers.closed.into_iter().zip(first_seq..).map(Ok));
-        with_urgency(objects::Priority::Vital, closed.try_for_each_concurrent(SAVES_AT_ONCE, save)).await?;
+        let events = Vec::from_iter(answers.closed.into_iter().zip(first_seq..).map(encode));
+        if !events.is_empty() {
+            let saving = self.save_windows(EpochStart { seq: first_seq, epoch }, events, &answers.carried);
+            with_urgency(objects::Priority::Vital, saving).await?;
+        }
 
         self.move_pin(&commit).await;
         let windows = answers.open.into_iter().map(|(window, finished)| self.with_bounds(window, finished).0).collect();
         let provisional = self.provisional(&commit.cut, first_seq - 1 + emitted.saved, windows).await;
         // A provisional event is best effort: failing to build one must not hold back the closed windows.
         Ok(WindowCutOutcome { emitted, provisional: provisional.ok() })
+    }
+
+    /// Saves a cut's windows, which begin at `first`, with all that their readers and this coordinator's successor need.
+    /// All are saved again if a loss is accepted meanwhile.
+    async fn save_windows(
+        &self,
+        first: EpochStart,
+        events: Vec<EncodedEvent>,
+        carried: &Carried,
+    ) -> Result<(), Failure> {
+        let WindowDriver { store, job, .. } = self;
+        let epoch_start = *self.epoch_start.get_or_init(|| first);
+        let last = (first.seq - 1 + events.len() as u64, first.epoch);
+        loop {
+            let losses = store.accepted_losses();
+            let is_recorded = *self.recorded_at_losses.lock() == Some(losses);
+            if !is_recorded {
+                *self.reserved_until.lock() = 0;
+            }
+            let save_start = async || {
+                if is_recorded { Ok(()) } else { window_store::save_epoch_start(store, job, epoch_start).await }
+            };
+            let save_window = async |seq: u64| {
+                let event = &events[(seq - first.seq) as usize];
+                self.retry_for_ever(|| window_store::save(store, job, (seq, first.epoch), event)).await
+            };
+            tokio::try_join!(
+                self.retry_for_ever(save_start),
+                self.reserve_numbers(self.continuous.windows_before + last.0),
+                self.retry_for_ever(|| self.carried_state.save(last, carried)),
+                // A backup of the metadata store that lacks the decisions behind these windows could give them other rows.
+                self.retry_for_ever(|| self.rollback_detector.mark()),
+            )?;
+            futures::stream::iter((first.seq..=last.0).map(Ok))
+                .try_for_each_concurrent(SAVES_AT_ONCE, save_window)
+                .await?;
+            *self.recorded_at_losses.lock() = Some(losses);
+            if store.accepted_losses() == losses {
+                return Ok(());
+            }
+        }
     }
 
     /// Makes sure that a recovery of the stream would not give the numbers up to `last` to other windows of this name.

@@ -168,6 +168,7 @@ pub(crate) async fn finalize(
             unpublished => return Ok(unpublished),
         },
     };
+    saver.catalog.copy_names().await;
     Ok(verdict.map_or_else(Publication::Taken, |()| Publication::InPlace))
 }
 

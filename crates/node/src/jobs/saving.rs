@@ -107,6 +107,7 @@ impl Saver<'_> {
             let before = Vec::from_iter(directory.relations().cloned());
             self.try_change(&mut directory, editor, draft.clone(), edits).await?.map_err(Failure::Permanent)?;
             if self.catalog.swap_directory(version, &directory).await? {
+                self.catalog.copy_names().await;
                 _ = self.dispose_of(directory.lacking(before)).await;
                 return Ok(None);
             }

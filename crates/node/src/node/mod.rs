@@ -3,11 +3,13 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `stores`, `listeners`, `security` | open the shared stores and bind the ports, as the settings say |
+//! | `lineage` | relates a new cluster to others on the same etcd or store |
 //! | `wiring` | builds each part from the services that it uses, and starts its background tasks |
 //! | `router` | hands what other nodes send to the part that it is for |
 //! | `drain` | hands the node's work over before it leaves |
 
 mod drain;
+mod lineage;
 mod listeners;
 mod router;
 mod security;
@@ -42,6 +44,7 @@ use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::{self, Member, Membership};
 use crate::cluster::migrations::Migrations;
 use crate::cluster::records::{AnswerQuota, JobRecords, RecordQuota};
+use crate::cluster::revocations::Revocations;
 use crate::cluster::rollback::{RollbackDetector, cluster_folder};
 use crate::cluster::secret;
 use crate::cluster::starting::retry_step;
@@ -87,6 +90,7 @@ impl Node {
         store_root.check_access().await?;
         if retry_transient(|| cluster_folder(&meta)).await?.is_none() {
             stores::refuse_other_spelling(&settings, &store_root).await?;
+            lineage::refuse_mistyped_store(&settings, &store_root).await?;
         }
         security::protect_secrets(&settings)?;
         let addresses = [&mut settings.listen, &mut settings.exchange_listen];
@@ -104,7 +108,7 @@ impl Node {
     pub async fn start_for<T, F: Future<Output = Result<T, Failure>>>(
         settings: Settings,
         programs: Registry,
-        before_joining: impl Fn(MetaStore) -> F,
+        before_joining: impl Fn(MetaStore, Revocations) -> F,
     ) -> anyhow::Result<(Node, ClientListeners, T)> {
         // First, check that the stores are reachable, and are ones that this node may use.
         let (meta, store_root) = stores::open_stores(&settings)?;
@@ -114,9 +118,10 @@ impl Node {
         versions::check(&meta, timeouts.lease).await?;
         if retry_step(&meta, || cluster_folder(&meta)).await?.is_none() {
             stores::refuse_other_spelling(&settings, &store_root).await?;
+            lineage::refuse_mistyped_store(&settings, &store_root).await?;
         }
         let rollback_detector = RollbackDetector::open(&meta, &store_root, &settings.store_name()).await?;
-        let store = rollback_detector.store().clone();
+        let store = rollback_detector.store();
 
         // Then claim this machine's ports and folders, so that a mistake in them fails before any peer sees the node.
         security::protect_secrets(&settings)?;
@@ -150,7 +155,7 @@ impl Node {
         // A start that has failed so far leaves the cluster open to the release before.
         versions::adopt_format(&meta).await?;
         retry_step(&meta, || rollback_detector.fence()).await?;
-        stores::note_etcd(&settings, &store).await;
+        lineage::register_store(&settings).await;
 
         let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
         limit_cached_footers(index_bytes / 2);
@@ -165,11 +170,15 @@ impl Node {
             }
             spill_runs(lacking_bytes);
         });
+        retry_step(&meta, || Box::pin(lineage::inherit(&settings, &store_root, &store, &catalog))).await?;
+        // This ends the search for predecessors.
+        stores::note_etcd(&settings, &store).await;
         Box::pin(catalog.load_indexes()).await;
         let migrations = Migrations { meta: meta.clone(), streams: streams.clone(), catalog: catalog.clone() };
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
-        let opened = retry_step(&meta, || before_joining(meta.clone())).await?;
+        let revocations = Revocations { root: store_root.clone(), own: store.clone() };
+        let opened = retry_step(&meta, || before_joining(meta.clone(), revocations.clone())).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
         let (exchange, incoming) = Exchange::start(peers, id, &secret::nodes_secret(&meta).await?, tls.clone());
         let me = Member {
@@ -199,7 +208,12 @@ impl Node {
         // Nothing can fail from here on, so no background task outlives a start that failed.
         lifecycle.spawn(migrations.run(membership.clone()));
         let wiring = Wiring {
-            cluster_clock: ClusterClock::new(clock, membership.clone(), exchange.clone(), store.clone()),
+            cluster_clock: ClusterClock::new(
+                clock,
+                membership.clone(),
+                exchange.clone(),
+                rollback_detector.unwitnessed_store(),
+            ),
             loader: ProgramLoader {
                 catalog: catalog.clone(),
                 streams: streams.clone(),
@@ -251,7 +265,7 @@ impl Node {
 
     #[cfg(test)]
     pub(crate) async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
-        let (node, _, ()) = Node::start_for(settings, programs, |_| async { Ok(()) }).await?;
+        let (node, _, ()) = Node::start_for(settings, programs, |_, _| async { Ok(()) }).await?;
         Ok(node)
     }
 

@@ -66,8 +66,13 @@ pub(crate) fn tls(settings: &Settings, addresses: [IpAddr; 3]) -> Result<Tls> {
 
 /// Connects to etcd, unless that would cross a network in plain text.
 pub(crate) fn open_etcd(settings: &Settings) -> Result<MetaStore> {
+    open_etcd_at(settings, &settings.etcd_namespace())
+}
+
+/// The same, for the keys below any `namespace`.
+pub(super) fn open_etcd_at(settings: &Settings, namespace: &str) -> Result<MetaStore> {
     let credentials = settings.secrets.as_deref().map(EtcdCredentials::read).transpose()?.unwrap_or_default();
-    let meta = MetaStore::etcd(&settings.etcd, &settings.etcd_namespace(), credentials)?;
+    let meta = MetaStore::etcd(&settings.etcd, namespace, credentials)?;
     match settings.etcd.iter().find(|endpoint| is_exposed(endpoint)) {
         Some(endpoint) if !settings.allow_plain_text => {
             bail!("etcd at {endpoint} is not on loopback, and so needs TLS. Give its https:// URL; {OR_ALLOW_IT}")

@@ -267,6 +267,7 @@ impl Pass<'_> {
         now: DateTime<Utc>,
     ) -> Result<(), Failure> {
         let catalog = &self.collector.catalog;
+        catalog.copy_names().await;
         let (version, mut directory) = catalog.directory().await?;
         let made = running.iter().filter_map(|plan| Some(plan.change.as_ref()?.draft.as_ref()?.0));
         let needed = HashSet::<_>::from_iter(directory.relations().map(|saved| saved.id).chain(made));

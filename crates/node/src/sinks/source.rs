@@ -82,6 +82,13 @@ async fn job_with_window_after(records: &JobRecords, sink: &Sink, seq: u64) -> R
     let Some((mut job, mut plan)) = find_job(records, query).await? else { return Ok(None) };
     let again = "drop the sink, and create it again";
     while let Some(continuous) = plan.continuous.as_ref().filter(|it| seq < it.windows_before) {
+        // A recovery or a restore has skipped numbers just before this job, and those stand for no window.
+        if continuous.recovered_at == continuous.windows_before {
+            let Some(previous) = continuous.previous else { break };
+            if last_published(records, &previous.to_string()).await?.is_none_or(|last| last <= seq) {
+                break;
+            }
+        }
         let gone = || {
             let (first, last) = (seq + 1, continuous.windows_before);
             Failure::Permanent(format!("windows {first} to {last} of {query} are no longer kept; {again}"))

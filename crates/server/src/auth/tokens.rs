@@ -4,6 +4,7 @@
 //! written when the token is made, and once more if it is revoked.
 //!
 //! Invariant: no token is stored, only its digest. A revoked token never becomes valid again, since its record stays.
+//! An administrator's token may be the nodes' first one, so its revocation is also kept among the [`Revocations`].
 //!
 //! Every node watches these records, so a request that only reads costs no round trip to the store. A watch can lag, so
 //! a change also needs [`Caller::confirm`].
@@ -12,12 +13,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chrono::Utc;
+use chrono::{DateTime, Utc};
 use firstlight_model::access::{Grant, NewToken, Role, TokenSummary};
 use firstlight_model::saved::Session;
 use firstlight_model::stored::{self, encode};
 use firstlight_model::{Failure, Fraction};
-use firstlight_node::digest_of;
+use firstlight_node::{Revocations, digest_of};
 use firstlight_storage::meta::{Listing, MetaStore, Put, SharedRead, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -123,6 +124,7 @@ impl Caller {
 /// This node's view of the cluster's tokens.
 pub(crate) struct Tokens {
     meta: MetaStore,
+    revocations: Revocations,
     watched: watch::Receiver<Snapshot>,
     lookups: Semaphore,
     /// Whether each token was valid when it was last read, by its key. [`TOKENS_MAX`] bounds this.
@@ -131,15 +133,17 @@ pub(crate) struct Tokens {
 
 impl Tokens {
     /// Starts watching the tokens. The token whose digest is `first` becomes an administrator's, unless the cluster
-    /// already knows it. Safe to repeat.
-    pub(crate) async fn open(meta: MetaStore, first: Option<blake3::Hash>) -> Result<Tokens, Failure> {
+    /// already knows it, or an earlier one has revoked it. Safe to repeat.
+    pub(crate) async fn open(
+        meta: MetaStore,
+        revocations: Revocations,
+        first: Option<blake3::Hash>,
+    ) -> Result<Tokens, Failure> {
         if let Some(digest) = first {
-            let grant =
-                Grant { user: FIRST_USER.to_owned(), role: Role::Administrator, until_error: None, intervals: false };
-            store(&meta, digest, grant).await?;
+            store_first(&meta, &revocations, digest).await?;
         }
         let lookups = Semaphore::new(LOOKUPS_AT_ONCE);
-        Ok(Tokens { watched: meta.watch(PREFIX).await?, meta, lookups, confirmations: Mutex::default() })
+        Ok(Tokens { watched: meta.watch(PREFIX).await?, meta, revocations, lookups, confirmations: Mutex::default() })
     }
 
     /// The holder of `token`. `None` if the token is unknown or revoked.
@@ -182,7 +186,7 @@ impl Tokens {
         }
         let token = new_token();
         let digest = digest_of(token.as_bytes());
-        store(&self.meta, digest, grant).await?;
+        store(&self.meta, digest, grant, None).await?;
         Ok(NewToken { id: id_of(digest), token })
     }
 
@@ -207,6 +211,12 @@ impl Tokens {
             record.summary.revoked.get_or_insert_with(Utc::now);
             if let Put::Written(_) = self.meta.put_if(&key, Some(entry.version), encode(&record)).await? {
                 tokio::time::sleep(CONFIRMATION_LEASE).await;
+                if record.summary.role == Role::Administrator {
+                    let advice =
+                        "the token is revoked, but would be valid again if etcd were lost; revoke it once more";
+                    let recorded = self.revocations.record(&record.summary.id).await;
+                    recorded.map_err(|failure| failure.reworded(|why| format!("{advice}: {why}")))?;
+                }
                 return Ok(Some(record.summary));
             }
         }
@@ -214,11 +224,32 @@ impl Tokens {
     }
 }
 
+async fn store_first(meta: &MetaStore, revocations: &Revocations, digest: blake3::Hash) -> Result<(), Failure> {
+    let id = id_of(digest);
+    let is_revoked = match meta.get(&key_of(&id)).await? {
+        Some(known) => decode(&known.value)?.summary.revoked.is_some(),
+        None => revocations.has(&id).await?,
+    };
+    if is_revoked {
+        tracing::warn!(
+            "this node's first token has been revoked; if no administrator is left, start it with a new one"
+        );
+        // The earlier cluster's folder will be deleted, and an earlier release recorded nothing.
+        revocations.record(&id).await?;
+    }
+    let grant = Grant { user: FIRST_USER.to_owned(), role: Role::Administrator, until_error: None, intervals: false };
+    store(meta, digest, grant, is_revoked.then(Utc::now)).await
+}
+
 /// Writes a token's record unless one exists, so a restart cannot bring back a revoked first token.
-async fn store(meta: &MetaStore, digest: blake3::Hash, grant: Grant) -> Result<(), Failure> {
+async fn store(
+    meta: &MetaStore,
+    digest: blake3::Hash,
+    grant: Grant,
+    revoked: Option<DateTime<Utc>>,
+) -> Result<(), Failure> {
     let Grant { user, role, until_error, intervals } = grant;
-    let summary =
-        TokenSummary { id: id_of(digest), user, role, created: Utc::now(), revoked: None, until_error, intervals };
+    let summary = TokenSummary { id: id_of(digest), user, role, created: Utc::now(), revoked, until_error, intervals };
     meta.put_if(&key_of(&summary.id), None, encode(&TokenRecord { digest: digest.into(), summary })).await.map(drop)
 }
 

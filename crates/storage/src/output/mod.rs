@@ -33,6 +33,7 @@ pub use self::allowed::AllowedOutputs;
 use self::objects::ObjectOutput;
 use crate::durable::{create_folder, sync_folder};
 use crate::objects::{Address, Upload};
+use crate::part_digest::PartDigest;
 use crate::shared::check_mounted_above;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -76,6 +77,8 @@ pub struct PartFile {
     output: Output,
     extension: &'static str,
     written_bytes: u64,
+    /// Only a saved table's part has one.
+    digest: Option<PartDigest>,
 }
 
 enum Sink {
@@ -129,6 +132,7 @@ impl Output {
 
     /// Starts a file, whose name will end in `extension`.
     pub fn create_part(&self, extension: &'static str) -> Result<PartFile, Failure> {
+        let digest = self.part_bytes_max.map(|_| PartDigest::default());
         if let Some(output) = self.in_store()? {
             let name = format!("draft-{:032x}", rand::random::<u128>());
             let upload = Box::new(output.staging.join(&name)?.upload());
@@ -137,6 +141,7 @@ impl Output {
                 output: self.clone(),
                 extension,
                 written_bytes: 0,
+                digest,
             });
         }
         self.check_place()?;
@@ -145,7 +150,7 @@ impl Output {
         let file =
             tempfile::Builder::new().prefix("draft-").rand_bytes(16).make_in(&self.staging, |it| File::create_new(it));
         let file = BufWriter::with_capacity(BUFFER_BYTES, file.map_err(|error| self.failure(&error))?);
-        Ok(PartFile { sink: Sink::File(file), output: self.clone(), extension, written_bytes: 0 })
+        Ok(PartFile { sink: Sink::File(file), output: self.clone(), extension, written_bytes: 0, digest })
     }
 
     /// Builds the folder that will be the target if `epoch` ends the job. The parts are numbered in the order given.
@@ -285,13 +290,14 @@ impl Output {
 impl PartFile {
     /// Makes the file durable.
     pub fn finish(self) -> Result<Part, Failure> {
-        let PartFile { sink, output, extension, .. } = self;
+        let PartFile { sink, output, extension, digest, .. } = self;
+        let extension = digest.map(|digest| digest.tag()).unwrap_or_default() + extension;
         let file = match sink {
             Sink::File(file) => file,
             Sink::Object { name, upload } => {
                 upload.finish()?;
                 output.in_store()?.map_or(Ok(()), ObjectOutput::check_open)?;
-                return Ok(Part { draft: name, extension: extension.to_owned() });
+                return Ok(Part { draft: name, extension });
             }
         };
         let keep = || {
@@ -301,7 +307,7 @@ impl PartFile {
             sync_folder(&output.staging)?;
             Ok(path.file_name().unwrap_or_default().to_string_lossy().into_owned())
         };
-        Ok(Part { draft: keep().map_err(|error| output.failure(&error))?, extension: extension.to_owned() })
+        Ok(Part { draft: keep().map_err(|error| output.failure(&error))?, extension })
     }
 }
 
@@ -316,7 +322,10 @@ impl Write for PartFile {
             Sink::File(file) => file.write(bytes),
             Sink::Object { upload, .. } => upload.write(bytes),
         };
-        written.inspect(|&count| self.written_bytes += count as u64)
+        written.inspect(|&count| {
+            self.written_bytes += count as u64;
+            self.digest.iter_mut().for_each(|digest| digest.add(&bytes[..count]));
+        })
     }
 
     fn flush(&mut self) -> io::Result<()> {

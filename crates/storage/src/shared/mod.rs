@@ -10,6 +10,7 @@
 mod frames;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::fmt::Display;
 use std::io;
@@ -21,19 +22,23 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_model::Failure;
 use futures::{StreamExt, TryStreamExt};
+use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{GetResult, ObjectStore, ObjectStoreExt};
+use tokio::io::AsyncWriteExt;
 use url::Url;
 use walkdir::WalkDir;
 
 pub use frames::{FrameReader, FrameWriter};
+use trust::Trust;
+pub use trust::Witness;
+pub(crate) use trust::check_mounted_above;
 
 use crate::disk_turns::DiskTurns;
-use crate::objects::{Address, Priority, found, refusal_or_outage, urgency};
+use crate::objects::{Address, found, refusal_or_outage};
 
-const IDENTITY: &str = "id";
 const FOLDER_WRITES_AT_ONCE: usize = 32;
 
 /// A handle on the shared store. Cloning it is cheap.
@@ -43,8 +48,7 @@ pub struct SharedStore {
     root: Location,
     /// A folder's path as `objects` has it, with the symbolic links resolved that it had when the store was opened.
     true_folder: Option<PathBuf>,
-    /// Whether the store must hold the object [`IDENTITY`]. See [`SharedStore::identified`].
-    is_identified: bool,
+    trust: Trust,
     /// `None` for an object store, which has a gate.
     folder_writes: Option<DiskTurns>,
 }
@@ -69,7 +73,7 @@ impl SharedStore {
                 objects,
                 root: Location::Store(address),
                 true_folder: None,
-                is_identified: false,
+                trust: Trust::default(),
                 folder_writes: None,
             });
         } else {
@@ -83,7 +87,7 @@ impl SharedStore {
             root: Location::Folder(folder),
             true_folder: Some(true_folder),
             folder_writes: Some(DiskTurns::new(FOLDER_WRITES_AT_ONCE)),
-            is_identified: false,
+            trust: Trust::default(),
         })
     }
 
@@ -98,47 +102,8 @@ impl SharedStore {
             root,
             true_folder: self.true_folder.as_ref().map(|folder| folder.join(prefix)),
             folder_writes: self.folder_writes.clone(),
-            is_identified: false,
+            trust: Trust::default(),
         })
-    }
-
-    /// Marks this as the place where a cluster keeps its objects. `name` is what its nodes call the store.
-    pub async fn write_identity(&self, name: &str) -> Result<(), Failure> {
-        self.put(IDENTITY, name.to_owned().into()).await
-    }
-
-    /// The name that [`SharedStore::write_identity`] was given, if it has been called.
-    pub async fn identity(&self) -> Result<Option<String>, Failure> {
-        Ok(self.get(IDENTITY).await?.map(|name| String::from_utf8_lossy(&name).into_owned()))
-    }
-
-    /// The same store, but one that trusts no write and no absence unless [`SharedStore::write_identity`]'s mark is
-    /// there. A folder whose file system has been unmounted takes writes that no other node sees, and seems empty.
-    pub fn identified(self) -> Self {
-        Self { is_identified: true, ..self }
-    }
-
-    /// Fails unless the store holds [`SharedStore::write_identity`]'s mark.
-    pub async fn check_identity(&self) -> Result<(), Failure> {
-        let mark = found(self.objects.head(&path_of(IDENTITY)?).await).map_err(|it| failed("read", IDENTITY, it))?;
-        mark.map(drop).ok_or_else(|| unmounted(self.location_of(IDENTITY)))
-    }
-
-    /// An object store cannot be swapped under a running node, so it is spared a request for each write.
-    async fn check_mounted(&self) -> Result<(), Failure> {
-        if self.is_identified && self.address().is_none() { self.check_identity().await } else { Ok(()) }
-    }
-
-    /// Fails if a folder lacks an object that has just been written. Call it after checking that the folder is the real
-    /// store: the object may have gone to a copy that was mounted only during the write.
-    pub async fn check_landed(&self, key: &str) -> Result<(), Failure> {
-        if self.address().is_some() || self.size_of(key).await? > 0 {
-            return Ok(());
-        }
-        Err(Failure::Transient(format!(
-            "{} has just been written, and is not there: check what is mounted at --store",
-            self.location_of(key)
-        )))
     }
 
     /// Where the store is, unless it is a folder.
@@ -186,20 +151,26 @@ impl SharedStore {
         self.commit(key, async move { objects.put(&path, bytes.into()).await.map(drop).map_err(io::Error::from) }).await
     }
 
-    /// Runs the `write` that makes an object durable and visible. As at an object store's gate, a vital one does not wait:
-    /// there are few, and each holds up a stream or the cluster.
-    async fn commit(
-        &self,
-        key: &str,
-        write: impl Future<Output = io::Result<()>> + Send + 'static,
-    ) -> Result<(), Failure> {
-        self.check_mounted().await?;
-        let written = match &self.folder_writes {
-            Some(turns) if urgency().is_none_or(|it| it.priority != Priority::Vital) => turns.run_async(write).await,
-            _ => write.await,
-        };
-        written.map_err(|error| failed("write", key, error))?;
-        self.check_mounted().await
+    /// Copies an object of any size, byte for byte, from the same key in `source`, unless it is here already.
+    pub async fn copy_from(&self, source: &SharedStore, key: &str) -> Result<(), Failure> {
+        if self.size_if_present(key).await?.is_some() {
+            return Ok(());
+        }
+        // An object store may list the marker of a folder, which cannot be read.
+        let Some(object) = source.open_object(key).await? else { return Ok(()) };
+        let (mut pieces, mut sink) = (object.into_stream(), BufWriter::new(self.objects.clone(), path_of(key)?));
+        while let Some(piece) = pieces.try_next().await.map_err(|error| failed("read", key, error))? {
+            sink.put(piece).await.map_err(|error| failed("write", key, error))?;
+        }
+        self.commit(key, async move { sink.shutdown().await }).await
+    }
+
+    /// Whether there is such an object. A part of the store that is closed to this node has none.
+    pub async fn holds_unless_closed(&self, key: &str) -> Result<bool, Failure> {
+        match found(self.objects.head(&path_of(key)?).await).map_err(|error| failed("look for", key, error)) {
+            Err(Failure::Transient(_refusal)) => Ok(false),
+            object => Ok(object?.is_some()),
+        }
     }
 
     /// The time by the store's own clock, which it gives to an empty object written at `key`. It may be rounded down to
@@ -217,6 +188,11 @@ impl SharedStore {
 
     /// How many bytes an object takes, if there is one.
     pub(crate) async fn size_if_present(&self, key: &str) -> Result<Option<u64>, Failure> {
+        self.unless_absent(|| self.look_for(key)).await
+    }
+
+    /// The same, by the word of whatever store answers.
+    async fn look_for(&self, key: &str) -> Result<Option<u64>, Failure> {
         let object = found(self.objects.head(&path_of(key)?).await).map_err(|error| failed("read", key, error))?;
         Ok(object.map(|object| object.size))
     }
@@ -254,17 +230,17 @@ impl SharedStore {
 
     /// Opens an object, to read its frames one by one.
     pub async fn reader(&self, key: &str) -> Result<Option<FrameReader>, Failure> {
+        Ok(self.unless_absent(|| self.open_object(key)).await?.map(FrameReader::new))
+    }
+
+    async fn open_object(&self, key: &str) -> Result<Option<GetResult>, Failure> {
         let path = path_of(key)?;
-        let object = match &self.root {
+        match &self.root {
             Location::Folder(_) => found(self.objects.get(&path).await).map_err(|error| failed("read", key, error)),
             Location::Store(address) => match address.join(key)?.read_whole().await {
                 Err(failure) => Err(address.diagnose(failed("read", key, failure)).await),
                 opened => opened,
             },
-        };
-        match object? {
-            Some(object) => Ok(Some(FrameReader::new(object))),
-            None => self.check_mounted().await.map(|()| None),
         }
     }
 
@@ -282,7 +258,7 @@ impl SharedStore {
             }
         };
         keys.sort_unstable();
-        self.check_mounted().await.map(|()| keys)
+        self.confirm_listing(keys.is_empty()).await.map(|()| keys)
     }
 
     /// The names of the folders directly below `prefix`. Some may hold only unfinished objects.
@@ -358,18 +334,4 @@ fn failed(verb: &str, key: impl Display, error: impl std::error::Error + 'static
     );
     // A read may fail for ever because of that one object, which is then made again.
     if verb == "read" { Failure::Transient(message) } else { refusal_or_outage(message, &error) }
-}
-
-/// Fails if the store that holds a saved table's folder of `rows`, on a disk, is not mounted. It blocks.
-pub(crate) fn check_mounted_above(rows: &std::path::Path) -> Result<(), Failure> {
-    let saved = rows.ancestors().find(|folder| folder.ends_with(firstlight_model::saved::SAVED));
-    let missing_mark = saved.map(|saved| saved.with_file_name(IDENTITY)).filter(|mark| !mark.exists());
-    missing_mark.map_or(Ok(()), |mark| Err(unmounted(mark.display())))
-}
-
-fn unmounted(mark: impl std::fmt::Display) -> Failure {
-    Failure::Outage(format!(
-        "there is no {mark}, so this is not the cluster's shared store: check that --store is mounted, and is the one \
-         that the other nodes use"
-    ))
 }

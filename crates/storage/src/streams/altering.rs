@@ -15,7 +15,9 @@ use firstlight_model::Failure;
 use firstlight_model::stream::{Alteration, Head, Micros, TIMING_COLUMN, UNKNOWN_KEYS_COLUMN};
 use tokio::time::{sleep, timeout};
 
-use super::{LEASE_EXPIRY, Stream, StreamEntry, Streams, decode, dropped, encode, is_stream, key_of};
+use super::batch::LoggedBatch;
+use super::sparse::expanded_schema;
+use super::{LEASE_EXPIRY, Message, Stream, StreamEntry, Streams, decode, dropped, encode, is_stream, key_of};
 use crate::meta::Put;
 use crate::tables::{parse_nested_schema, sql_type_name};
 
@@ -41,6 +43,23 @@ impl Streams {
         // Until its lease expires, a node may parse batches by the earlier columns.
         tokio::join!(stream.wait_until_adopted(), sleep(LEASE_EXPIRY)).0?;
         Ok(stream)
+    }
+
+    /// Gives a stream the columns of a batch in its own log, unless it has them. A restore of the stores may have undone the
+    /// alteration that added them.
+    pub async fn regain_columns(&self, stream: &Stream, message: &Message<'_>, now: Micros) -> Result<(), Failure> {
+        let batch = stream.definition().topic.is_none().then(|| LoggedBatch::read(message.payload, stream));
+        let Some(Ok(batch)) = batch else { return Ok(()) };
+        let logged = expanded_schema(&batch.rows);
+        let unknown = logged.fields().iter().filter(|field| stream.logged.column_with_name(field.name()).is_none());
+        let declare = |it: &Field| format!("\"{}\" {}", it.name().replace('"', "\"\""), sql_type_name(it.data_type()));
+        let added = Vec::from_iter(unknown.map(|field| declare(field))).join(", ");
+        let regain = |entry: &StreamEntry| {
+            let mut definition = entry.definition.clone();
+            definition.schema = with_columns(&definition.schema, &added)?;
+            Ok((definition != entry.definition).then(|| entry.altered(definition, now)))
+        };
+        if added.is_empty() { Ok(()) } else { self.revise(stream, regain).await.map(drop) }
     }
 
     /// Gives a stream the partitions that the stored `head` of one of its own has counted.

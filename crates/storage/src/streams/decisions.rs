@@ -172,12 +172,6 @@ impl Stream {
         unless_fenced(&key, outcome?)
     }
 
-    /// Fails unless the shared store holds the full page that [`Stream::store_head`] has just written for `head`.
-    pub async fn check_page_landed(&self, partition: u32, head: &Head) -> Result<(), Failure> {
-        let keys = self.page_keys(partition, head.page[0].from.seq / PAGE_DECISIONS);
-        try_join_all(keys.iter().map(|key| self.stores.store.check_landed(key))).await.map(drop)
-    }
-
     /// Reads a page of decisions that is no longer in the head.
     pub async fn page(&self, partition: u32, page: u64) -> Result<Arc<[Decision]>, Failure> {
         let [key, copy] = self.page_keys(partition, page);
@@ -190,6 +184,8 @@ impl Stream {
                     _ => {}
                 }
             }
+            // An old copy may have been made while the page was being written.
+            self.stores.store.confirm(&[]).await?;
             let advice = "the stream has been dropped, or the shared store has lost it";
             Err(Failure::Permanent(format!("{key}, of the stream {}, is gone or damaged: {advice}", self.name())))
         };

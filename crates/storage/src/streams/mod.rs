@@ -6,6 +6,7 @@
 //!            manifests/ID/PARTITION      which files hold the chunks so far           (`table`)
 //!            pins/ID                     which decisions queries still need           (`pins`)
 //!            clocks/ID/PARTITION         the time that its retention has seen pass    (`table`)
+//!            window-floors/ID            the least number of a window, after a loss   (`window_numbers`)
 //! store      streams/ID/decisions/...    earlier decisions, by the page
 //!            streams/ID/salvaged/...     the keys of batches that reached the table while their partition was halted
 //!            streams/ID/{table,rejected}/...
@@ -78,7 +79,7 @@ pub use self::progress::SequencingProgress;
 pub use self::replay::{ReaderBackoff, Replay};
 pub use self::salvage::Salvage;
 pub use self::stream::Stream;
-pub use self::table::{StreamTable, TableSnapshot, TableWriter};
+pub use self::table::{Checkpointed, StreamTable, TableSnapshot, TableWriter};
 pub use self::topic::TopicChange;
 use crate::meta::SharedRead;
 use crate::meta::{self, Generation, Listing, MetaStore, Put, Snapshot, Version};
@@ -265,7 +266,13 @@ impl Streams {
                 self.logs()?.backend().remove(&Topic::of(&entry).name).await?;
             }
             store.delete_prefix(&format!("streams/{id}")).await?;
-            for prefix in [heads_prefix(id), table::manifests_prefix(id), pins::key_of(id), table::clocks_prefix(id)] {
+            for prefix in [
+                heads_prefix(id),
+                table::manifests_prefix(id),
+                pins::key_of(id),
+                table::clocks_prefix(id),
+                window_numbers::floor_key(id),
+            ] {
                 for (key, stored) in meta.list(&prefix).await? {
                     meta.delete_if(&key, stored.version).await?;
                 }

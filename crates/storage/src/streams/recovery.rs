@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::Manifest;
 use super::{DROPPED_PREFIX, LEASE_EXPIRY, Stream, StreamEntry, Streams, decode, dropped, encode, key_of};
+use crate::shared::SharedStore;
 
 /// One partition's records in the metadata store. The head is not behind the manifest.
 #[derive(Default, Serialize, Deserialize)]
@@ -55,7 +56,7 @@ impl Checkpoint {
 impl Streams {
     /// Takes over the stream whose folder, `streams/ID`, has been moved here from a cluster that lost its metadata
     /// store. A repeat changes nothing, and a failure loses nothing: it writes no tombstone, so no purge follows.
-    /// `prepare` runs while the name is reserved, before any query can find the stream.
+    /// `prepare` runs while the name is reserved, before any query can find the stream, and again at a repeat.
     pub async fn recover<Check: Future<Output = Result<(), Failure>>>(
         &self,
         name: &str,
@@ -66,7 +67,11 @@ impl Streams {
         loop {
             if let Some(stream) = self.named(name).await? {
                 let taken = format!("another stream has the name {name}: run `firstlight stream drop` first");
-                return if stream.id() == id { Ok(stream) } else { Err(Failure::Permanent(taken)) };
+                return if stream.id() == id {
+                    prepare().await.map(|()| stream)
+                } else {
+                    Err(Failure::Permanent(taken))
+                };
             }
             let mut entry: StreamEntry = self.read_moved(&definition_key(id, name)).await?;
             if let Some(latest) = store.list(&revisions_prefix(id)).await?.into_iter().max() {
@@ -89,6 +94,13 @@ impl Streams {
                 }
                 floors.push(self.first_kept_decision(&stream, partition, &checkpoint, &keys)?);
                 checkpoints.push(checkpoint);
+            }
+            // The old cluster may not have been migrated, and this one never will be.
+            match stream.seal_if_old().await {
+                Err(Failure::Permanent(why) | Failure::Damaged(why)) => {
+                    tracing::warn!(stream = name, why, "cannot seal a file")
+                }
+                sealed => sealed?,
             }
             let expired = Vec::from_iter(checkpoints.iter().map(|it| it.manifest.expired_records()));
             // Each write is conditional, so a recovery that is slow cannot undo the work that followed a quicker one.
@@ -194,11 +206,30 @@ impl Stream {
         Ok(decode::<Checkpoint>(&self.stores.store.get(key).await?.ok_or_else(gone)?)?.manifest)
     }
 
-    /// Stores a checkpoint, and deletes the earlier ones. A deposed writer's has a lower serial, and so never counts.
-    pub(super) async fn store_checkpoint(&self, partition: u32, checkpoint: &Checkpoint) -> Result<(), Failure> {
-        let (store, prefix) = (&self.stores.store, checkpoints_prefix(self.id(), partition));
+    /// The same, for the latest checkpoint that the store has now.
+    pub(super) async fn stored_manifest(&self, partition: u32) -> Result<Manifest, Failure> {
+        let stored = self.stores.store.list(&checkpoints_prefix(self.id(), partition)).await?;
+        self.checkpointed_manifest(partition, &HashSet::from_iter(stored)).await
+    }
+
+    /// Stores a checkpoint if the store has its `new_parts`, and deletes the earlier ones. A deposed writer's has a lower
+    /// serial, and so never counts.
+    pub(super) async fn store_checkpoint(
+        &self,
+        store: &SharedStore,
+        partition: u32,
+        checkpoint: &Checkpoint,
+        new_parts: &[String],
+    ) -> Result<(), Failure> {
+        let prefix = checkpoints_prefix(self.id(), partition);
         let key = self.checkpoint_key(partition, checkpoint.manifest.serial);
+        store.confirm(new_parts).await?;
         store.put(&key, encode(checkpoint)).await?;
+        // The store may have gone back just before the write.
+        if let Some(lost) = store.first_missing(new_parts).await? {
+            store.delete(&key).await?;
+            return Err(Failure::Transient(format!("the shared store has just lost {lost}")));
+        }
         for earlier in store.list(&prefix).await?.iter().filter(|&other| *other < key) {
             store.delete(earlier).await?;
         }

@@ -38,6 +38,11 @@ pub(super) struct ListedFile {
 }
 
 impl FileList {
+    /// The files' keys in the shared store.
+    pub fn keys(&self) -> Vec<String> {
+        self.files.keys().map(|name| format!("{}/{name}", self.key)).collect()
+    }
+
     /// A digest of the files' names and contents alone. It is the same in every release.
     pub fn digest(&self) -> u128 {
         let files = Vec::from_iter(self.files.iter().map(|(name, file)| (name, file.size_bytes, &file.page_hashes)));

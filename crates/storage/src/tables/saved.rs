@@ -15,6 +15,7 @@ use super::indexing::{indexing_threads, thread_pool};
 use super::inspection::{BlockSizes, in_parallel};
 use super::names::natural_order;
 use super::{Table, build};
+use crate::part_digest::PartDigest;
 use crate::shared::SharedStore;
 
 /// Every node holds a table's checksums, so a table that would have more pages than this gets larger ones.
@@ -49,11 +50,24 @@ impl FileList {
         let seal_file = |entry: &FileEntry| {
             let FileEntry { size_bytes, fingerprint, .. } = *entry;
             let starts = Vec::from_iter((0..size_bytes).step_by(PIECE_BYTES as usize));
-            let hashes = in_parallel(&starts, |&start| {
+            let pieces = in_parallel(&starts, |&start| {
                 let file = folder.open(entry)?;
                 let piece = file.read(start, PIECE_BYTES.min(size_bytes - start) as usize);
-                Ok(Vec::from_iter(piece.map_err(|error| file.failure(error))?.chunks(page_bytes as usize).map(xxh3_64)))
+                let piece = piece.map_err(|error| file.failure(error))?;
+                Ok((
+                    Vec::from_iter(piece.chunks(page_bytes as usize).map(xxh3_64)),
+                    PartDigest::of_piece(start, &piece),
+                ))
             })?;
+            let (hashes, shares): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
+            let digest = shares.into_iter().fold(0, u64::wrapping_add);
+            if PartDigest::in_name(&entry.path).is_some_and(|written| written != digest) {
+                return Err(Failure::Permanent(format!(
+                    "{key}/{} in the shared store is damaged: it fails the checksum that it was written with. Check the \
+                     store's disks, and save the table again",
+                    entry.path
+                )));
+            }
             let listed = ListedFile { size_bytes, fingerprint, page_bytes, page_hashes: hashes.concat() };
             Ok((entry.path.clone(), Arc::new(listed)))
         };

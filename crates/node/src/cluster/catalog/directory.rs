@@ -2,7 +2,7 @@
 //!
 //! Invariant: an id is in the directory once at most, as a draft or under a name. Once it has left, it never returns.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
 use bytesize::ByteSize;
 use chrono::{DateTime, Utc};
@@ -59,6 +59,12 @@ pub(crate) struct Directory {
     /// The digests of the latest uploads that had idempotency keys, each with the table that it made.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     uploads: VecDeque<(u64, SavedId)>,
+    /// Rises whenever `named` changes.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub(super) serial: u64,
+    /// The folders of the clusters whose relations have been inherited.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub(super) predecessors: BTreeSet<String>,
 }
 
 impl Directory {
@@ -98,6 +104,7 @@ impl Directory {
         if grows {
             changed.check_quota(editor.user, quota)?;
         }
+        changed.serial += u64::from(edits.iter().any(|edit| !matches!(edit, Edit::Discard(_))));
         *self = changed;
         Ok(())
     }

@@ -25,6 +25,7 @@ mod id_samples;
 mod index_parts;
 mod index_relay;
 mod indexes;
+mod inheritance;
 mod lookup;
 mod names;
 mod periodic_checks;
@@ -41,6 +42,7 @@ mod superseded;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use firstlight_model::api::TableSummary;
@@ -121,6 +123,8 @@ impl CatalogEntry {
 pub(crate) struct Catalog {
     meta: MetaStore,
     store: SharedStore,
+    /// How far the names of saved relations had got when this node last copied them to the store.
+    names_copied_at: AtomicU64,
     pub(crate) relay: Arc<IndexRelay>,
     streams: Arc<Streams>,
     /// By the version of a table's files, and the segments of its sample. A table with a sample shares its own index
@@ -172,6 +176,7 @@ impl Catalog {
             decoded: Arc::new(decoded.backed_by(cache.clone(), super::versions::BUILD)),
             queried_streams: Mutex::default(),
             checks: Checks::default(),
+            names_copied_at: AtomicU64::default(),
             sealings: SingleFlight::default(),
             views: Cache::new(CACHED_VIEWS),
             saved_bytes_max,

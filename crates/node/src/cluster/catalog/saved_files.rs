@@ -165,9 +165,12 @@ impl Catalog {
     ) -> Result<Table, Failure> {
         let digest = entry.and_then(|entry| entry.source.files_digest);
         let mut stored = None;
-        if digest.is_some() {
+        // An inherited table has a list before it has an entry.
+        if digest.is_some() || entry.is_none() {
             let bytes = unless_lost(self.store.get(&list_key(id)).await)?.flatten();
-            stored = bytes.and_then(|it| decode::<Arc<FileList>>(&it).ok()).filter(|it| Some(it.digest()) == digest);
+            stored = bytes
+                .and_then(|it| decode::<Arc<FileList>>(&it).ok())
+                .filter(|it| digest.is_none_or(|digest| it.digest() == digest));
         }
         let (store, is_stored) = (self.store.clone(), stored.is_some());
         let reading = entry.and_then(|entry| entry.source.definition.clone()).unwrap_or(reading);
@@ -183,8 +186,8 @@ impl Catalog {
             Ok((list.index(&store, index.as_deref())?, list))
         });
         let (table, list) = match indexed.await {
-            // A store that is not mounted seems to lack every file.
-            Err(failure @ Failure::Permanent(_)) => return self.store.check_identity().await.and(Err(failure)),
+            // A store that is not mounted, or an old copy of it, seems to lack the files.
+            Err(failure @ Failure::Permanent(_)) => return self.store.confirm(&[]).await.and(Err(failure)),
             indexed => indexed?,
         };
         let size = |summary: &TableSummary| (summary.files, summary.bytes, summary.rows);
@@ -196,6 +199,8 @@ impl Catalog {
             return Err(altered);
         }
         if !is_stored {
+            // A job writes its parts by their paths, and so perhaps to a copy of the store.
+            self.store.confirm(&list.keys()).await?;
             self.store.put(&list_key(id), encode(&list)).await?;
         }
         Ok(table)
@@ -241,7 +246,7 @@ impl Catalog {
     }
 }
 
-fn list_key(id: SavedId) -> String {
+pub(super) fn list_key(id: SavedId) -> String {
     format!("{SAVED}/{id}/files")
 }
 

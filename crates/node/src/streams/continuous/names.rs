@@ -146,8 +146,12 @@ impl ContinuousPlanner {
         }
         // This fails if the job's id has a tombstone, and so can never have a plan.
         records.plan_and_request(job).await?;
-        let recovered_at = stored.as_ref().map_or(0, |stored| stored.value.recovered_at);
+        let mut recovered_at = stored.as_ref().map_or(0, |stored| stored.value.recovered_at);
         if let Some(continuous) = &mut plan.continuous {
+            let floor = self.streams.window_floor(continuous.stream).await?;
+            if windows_before < floor {
+                (windows_before, recovered_at) = (floor, floor);
+            }
             (continuous.windows_before, continuous.recovered_at) = (windows_before, recovered_at);
             continuous.previous = previous;
         }

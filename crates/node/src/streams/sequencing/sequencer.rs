@@ -17,7 +17,7 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::partition::OwnedPartition;
 use super::survey::Survey;
-use super::takeover::{check_page, has_grown, ranges_to_compare, take_over};
+use super::takeover::{has_grown, ranges_to_compare, take_over};
 
 /// How long a chunk gathers records, unless it is full first.
 const CHUNK_PERIOD: Duration = Duration::from_millis(200);
@@ -83,6 +83,13 @@ fn other_heads(
     let mut heads = if owned.stream.partitions() > 1 { owned.wait(read_all)? } else { vec![None] };
     heads.remove(owned.partition as usize);
     Ok(heads.into_iter().map(|head| head.unwrap_or(Head::start(owned.node.membership.id(), 0))).collect())
+}
+
+/// A batch may have columns that its stream has lost in a restore. Adding them starts another sequencer, which can read it.
+fn regain_columns(owned: &OwnedPartition, message: &Message) -> Result<(), Failure> {
+    let now = owned.wait(owned.node.cluster_clock.now())?;
+    let regained = owned.wait(owned.node.streams.regain_columns(&owned.stream, message, now));
+    regained.map_err(Failure::into_retryable)
 }
 
 /// A sequencer, with its reader of the log and the version of the head that it last stored.
@@ -216,7 +223,7 @@ impl SequencerDriver<'_> {
             // counts.
             if admission.is_none_or(|admission| admission == Admission::First) {
                 builder.presume_arrival(sequencer.presumed_arrival(message.offset));
-                builder.push(&message)?;
+                builder.push(&message).or_else(|failure| regain_columns(owned, &message).and(Err(failure)))?;
             }
             Ok(!(builder.is_full() || sequencer.is_full() || (ends_at_first_batch && builder.has_rows())))
         });
@@ -298,7 +305,7 @@ impl SequencerDriver<'_> {
     fn store(&mut self, rows: Option<ChunkRows>) -> Result<(), Failure> {
         let owned @ OwnedPartition { stream, partition, .. } = self.owned;
         self.version = owned.wait(stream.store_head(*partition, Some(self.version), self.sequencer.head(), rows))?;
-        owned.wait(check_page(owned, self.sequencer.head()))
+        Ok(())
     }
 
     /// Fails if the Kafka topic has changed. The partition halts, unless the topic has only gained partitions.

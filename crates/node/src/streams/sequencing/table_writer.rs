@@ -41,11 +41,11 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
     stream.check_knows(head.revision)?;
     let mut writer = TableWriter::claim(stream.clone(), *partition, now()?)?;
     // A loss that is accepted later fails this writer before it replaces a checkpoint, and its successor acts on it.
-    let accepted_losses = owned.wait(node.rollback_detector.accepted_losses())?;
-    let check_store = || owned.wait(node.rollback_detector.check_mount_since(accepted_losses));
-    writer.accept_losses(accepted_losses, now()?, check_store)?;
+    let accepted_losses = owned.wait(node.rollback_detector.count_accepted_losses())?;
+    writer.accept_losses(accepted_losses, now()?)?;
+    writer.remake_lost_parts(now()?)?;
     if let Some(resumption) = &head.resumption {
-        writer.resume(resumption, now()?, check_store)?;
+        writer.resume(resumption, now()?)?;
     }
     let started = Instant::now();
     writer.expire(now()?, started.elapsed())?;
@@ -58,17 +58,12 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         let next = writer.position().seq;
         let advanced = tokio::time::timeout(POLL_PERIOD, progress.wait_for(|progress| progress.position.seq > next));
         let decisions = owned.wait(async {
-            let read = || stream.decisions(*partition, next..u64::MAX);
-            if advanced.await.is_ok() {
-                node.rollback_detector.read_from_real_store(read).await
-            } else {
-                Ok(Vec::new())
-            }
+            if advanced.await.is_ok() { stream.decisions(*partition, next..u64::MAX).await } else { Ok(Vec::new()) }
         });
         let decisions = match decisions {
             Err(failure @ Failure::Permanent(_)) => {
                 report_data_loss(owned, next, &failure);
-                return salvage(owned, &mut writer, check_store).and(Err(failure));
+                return salvage(owned, &mut writer).and(Err(failure));
             }
             decisions => decisions?,
         };
@@ -77,13 +72,13 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         }
         let is_at_end = decisions.first().is_none_or(|first| first.from.offset != writer.position().offset);
         if is_at_end && progress.borrow().halted.is_some() {
-            salvage(owned, &mut writer, check_store)?;
+            salvage(owned, &mut writer)?;
         }
         for decision in decisions {
             let rows = match stream.rows(*partition, &decision, &mut replay) {
                 Err(failure @ Failure::Permanent(_)) => {
                     report_data_loss(owned, decision.from.seq, &failure);
-                    return salvage(owned, &mut writer, check_store).and(Err(failure));
+                    return salvage(owned, &mut writer).and(Err(failure));
                 }
                 rows => rows?,
             };
@@ -99,36 +94,31 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         // Chunks without rows still advance the position, but committing only that is not urgent.
         let is_due = if writer.has_rows() { committed.elapsed() > period } else { is_gc_due };
         if writer.is_full() || (is_due && writer.position() != writer.committed()) {
-            writer.commit(now()?, check_store)?;
+            writer.commit(now()?)?;
             committed = Instant::now();
         }
         if is_gc_due {
             collected_at = Instant::now();
             let (now, uptime) = (now()?, started.elapsed());
-            check_store()?;
             writer.expire(now, uptime)?;
-            let first_needed = writer.checkpoint()?;
-            writer.check_checkpoint(check_store)?;
+            let checkpoint = writer.checkpoint()?;
             if writer.has_garbage(now) {
                 writer.collect_garbage(now, &owned.wait(node.pinned_parts(stream.id()))?)?;
             }
-            let in_table = writer.committed();
             let (node, stream, partition) = (node.clone(), stream.clone(), *partition);
             let trimmed = trimmed.clone();
             // Trim in the background, so that an unreachable broker does not hold up the table.
             node.lifecycle.clone().spawn(async move {
                 let trimming = async {
-                    if trimmed.load(Ordering::Relaxed) < in_table.offset {
-                        // The table's files are the only copy from here on, so the store must still be the cluster's.
-                        node.records.store().check_identity().await?;
-                        stream.log(partition).trim(in_table.offset).await?;
-                        trimmed.fetch_max(in_table.offset, Ordering::Relaxed);
+                    if trimmed.load(Ordering::Relaxed) < checkpoint.offset {
+                        stream.trim_to(partition, &checkpoint).await?;
+                        trimmed.fetch_max(checkpoint.offset, Ordering::Relaxed);
                     }
                     Ok(())
                 };
                 let deleting = async {
                     node.rollback_detector.wait_until_marked().await?;
-                    trimming.await.and(stream.forget(partition, first_needed, now).await)
+                    trimming.await.and(stream.forget(partition, checkpoint.first_needed, now).await)
                 };
                 if let Err(failure) = deleting.await {
                     tracing::warn!(stream = stream.name(), partition, %failure, "cannot trim; will try again");
@@ -141,11 +131,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
 /// If the partition has halted, moves whatever its log still holds to the table, until the partition is released. The
 /// log is not trimmed from then on. Returns at once if there is nothing to salvage from: a resumption reads on in an
 /// existing topic, and a topic that was made again holds other records.
-fn salvage(
-    owned: &OwnedPartition,
-    writer: &mut TableWriter,
-    check_store: impl Fn() -> Result<(), Failure> + Copy,
-) -> Result<(), Failure> {
+fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failure> {
     let OwnedPartition { node, stream, partition, .. } = owned;
     if stream.definition().topic.is_some() {
         return Ok(());
@@ -156,7 +142,6 @@ fn salvage(
     if owned.wait(stream.check_topic())?.is_some() {
         return Ok(());
     }
-    check_store()?;
     writer.checkpoint()?;
     let mut salvage = Salvage::start(stream.clone(), *partition, &head, writer)?;
     loop {
@@ -166,7 +151,7 @@ fn salvage(
             writer.add_salvaged(rows, *reached)?;
         }
         if (next.is_none() || writer.is_full()) && writer.position() != writer.committed() {
-            writer.commit(now, check_store)?;
+            writer.commit(now)?;
         }
         if next.is_none() {
             owned.wait(tokio::time::sleep(COMMIT_PERIOD).map(Ok))?;

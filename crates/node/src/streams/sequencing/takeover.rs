@@ -18,12 +18,7 @@ const PAGES_AT_ONCE: usize = 32;
 /// The partition's sequencer, and the version of the head that it has stored.
 pub(super) fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failure> {
     let OwnedPartition { stream, partition, .. } = owned;
-    let store = |head: &Head, version| {
-        owned.wait(async {
-            let version = stream.store_head(*partition, version, head, None).await?;
-            check_page(owned, head).await.map(|()| version)
-        })
-    };
+    let store = |head: &Head, version| owned.wait(stream.store_head(*partition, version, head, None));
     let (mut head, mut version) = owned.wait(read_head(owned))?;
     if stream.must_resume(&head) {
         version = Some(store(&head, version)?);
@@ -97,11 +92,8 @@ fn resume(owned: &OwnedPartition, head: &mut Head) -> Result<(), Failure> {
 /// The pages of decisions whose idempotency keys are still remembered, so that resends are still recognised.
 async fn pages_with_keys(owned: &OwnedPartition, head: &Head) -> Result<Vec<Arc<[Decision]>>, Failure> {
     let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
-    let read_pages = || {
-        let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
-        pages.map(|page| owned.stream.page(owned.partition, page)).buffered(PAGES_AT_ONCE).try_collect()
-    };
-    owned.node.rollback_detector.read_from_real_store(read_pages).await
+    let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
+    pages.map(|page| owned.stream.page(owned.partition, page)).buffered(PAGES_AT_ONCE).try_collect().await
 }
 
 /// The last decision that has any record, and then the first of the empty ones that follow it, if their pages are kept.
@@ -127,14 +119,4 @@ pub(super) async fn ranges_to_compare(owned: &OwnedPartition, head: &Head) -> Re
     // What was lost before a resumption has been accepted.
     let is_current = |it: &Decision| head.resumption.as_ref().is_none_or(|resumption| it.from.seq >= resumption.to.seq);
     Ok(last.into_iter().chain(first_empty).filter(is_current).map(stretch).collect())
-}
-
-/// A head that is stored with a full page writes that page to the shared store, and the next head drops it. So the
-/// sequencer must not go on if the page went to an old copy of the store.
-pub(super) async fn check_page(owned: &OwnedPartition, head: &Head) -> Result<(), Failure> {
-    if head.page.len() as u64 == PAGE_DECISIONS {
-        owned.node.rollback_detector.check_mount().await?;
-        owned.stream.check_page_landed(owned.partition, head).await?;
-    }
-    Ok(())
 }

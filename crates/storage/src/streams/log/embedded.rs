@@ -61,6 +61,11 @@ impl LogBackend for EmbeddedLogs {
         Err(Failure::Permanent(format!("cannot read the topic {name}: start the cluster with --kafka")))
     }
 
+    /// A backup that is made file by file has no empty folders.
+    async fn mend(&self, name: &str, partitions: u32) -> Result<(), Failure> {
+        self.create(name, partitions).await.map(drop)
+    }
+
     async fn remove(&self, name: &str) -> Result<(), Failure> {
         off_the_runtime(self.0.join(name), |topic| if topic.exists() { fs::remove_dir_all(topic) } else { Ok(()) })
             .await

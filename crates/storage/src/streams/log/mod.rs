@@ -125,6 +125,10 @@ pub(super) trait LogBackend: Send + Sync {
     fn registry(&self) -> Option<&SchemaRegistry> {
         None
     }
+    /// Makes again whatever a restore may have left out of a topic. If that held messages, their sequencer finds them lost.
+    async fn mend(&self, _name: &str, _partitions: u32) -> Result<(), Failure> {
+        Ok(())
+    }
     async fn remove(&self, name: &str) -> Result<(), Failure>;
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log>;
     fn as_kafka(&self) -> Result<&kafka::Kafka, Failure> {

@@ -38,7 +38,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::manifest::Manifest;
 pub(super) use self::memory::FileMemory;
 pub(super) use self::retention::clocks_prefix;
-pub use self::writer::TableWriter;
+pub use self::writer::{Checkpointed, TableWriter};
 use super::chunk_rows::REJECTED;
 use super::{Stores, Stream, Streams, decode, encode};
 use crate::tables::Table;

@@ -9,11 +9,13 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use bytes::Bytes;
 use firstlight_model::Failure;
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use super::{Manifest, manifests_prefix};
+use crate::streams::log::Topic;
 use crate::streams::{Stream, Streams, dropped};
 
 /// A node starts without a log that does not answer in this time, since its queries do not need one. If that log proves
@@ -86,19 +88,38 @@ impl Stream {
     }
 
     /// Describes what is in neither the log nor the table, unless a halt has reported it or the operator has accepted it.
+    ///
+    /// The operator's file is exchanged for notes of where each log began, so that it accepts no later loss.
     async fn unaccepted_loss(&self) -> Result<Option<String>, Failure> {
+        if let Err(failure) = self.log_store.backend().mend(&Topic::of(&self.entry).name, self.partitions()).await {
+            tracing::warn!(stream = self.name(), %failure, "cannot make the folders of the stream's log");
+        }
         let first_offset =
             async |partition| Some(timeout(LOG_TIMEOUT, self.log(partition).bounds()).await.ok()?.ok()?.0);
         let first_offsets = join_all((0..self.partitions()).map(first_offset)).await;
         let (tabled, heads) = tokio::try_join!(self.table_positions(), self.heads())?;
-        let mut missing = 0;
-        for ((first_offset, tabled), head) in first_offsets.into_iter().zip(tabled).zip(heads) {
-            if head.is_none_or(|head| head.halted.is_none()) {
-                missing += first_offset.map_or(0, |first| first.saturating_sub(tabled.offset));
+        let (store, acceptance) = (&self.stores.store, format!("streams/{}/accept-loss", self.id()));
+        // This is read before the notes, since another node may be exchanging it for them.
+        let is_accepted = store.size_if_present(&acceptance).await?.is_some();
+        let (mut missing, mut notes) = (0, Vec::new());
+        for (partition, ((first, tabled), head)) in first_offsets.iter().zip(tabled).zip(heads).enumerate() {
+            let Some(first) = first.filter(|&first| first > tabled.offset) else { continue };
+            let note = format!("streams/{}/accepted-losses/{partition}-{first}", self.id());
+            if head.is_none_or(|head| head.halted.is_none()) && store.size_if_present(&note).await?.is_none() {
+                missing += first - tabled.offset;
+                notes.push(note);
             }
         }
-        let (store, acceptance) = (&self.stores.store, format!("streams/{}/accept-loss", self.id()));
-        if missing == 0 || store.size_if_present(&acceptance).await?.is_some() || self.is_gone().await? {
+        if is_accepted {
+            if missing > 0 {
+                self.raise_window_floor().await?;
+            }
+            try_join_all(notes.iter().map(|note| store.put_file(note, Bytes::new()))).await?;
+            if first_offsets.iter().all(Option::is_some) {
+                store.delete(&acceptance).await?;
+            }
+        }
+        if missing == 0 || is_accepted || self.is_gone().await? {
             return Ok(None);
         }
         Ok(Some(format!(

@@ -5,7 +5,7 @@
 use firstlight_model::Failure;
 use futures::StreamExt;
 
-use super::{StreamTable, is_file, off_the_runtime};
+use super::{FIRST_FILE, StreamTable, is_file, off_the_runtime};
 use crate::streams::{Stream, Streams};
 use crate::tables::{DETACHED_SEAL_SUFFIX, make_detached_seal};
 
@@ -23,6 +23,15 @@ impl Streams {
 }
 
 impl Stream {
+    /// Seals the stream's files, unless its first one shows that it was created by a release which seals them all.
+    pub(in crate::streams) async fn seal_if_old(&self) -> Result<(), Failure> {
+        let first = self.stores.store.true_location_of(&StreamTable::Records.key(self.id(), FIRST_FILE));
+        match off_the_runtime(move || make_detached_seal(&first)).await {
+            Ok(None) => Ok(()),
+            _ => self.seal_old_files().await,
+        }
+    }
+
     async fn seal_old_files(&self) -> Result<(), Failure> {
         let mut unsealed = Vec::new();
         for kind in StreamTable::BOTH {
@@ -39,8 +48,8 @@ impl Stream {
         let location = store.true_location_of(&key);
         match off_the_runtime(move || make_detached_seal(&location)).await {
             Ok(Some(seal)) => store.put_file(&format!("{key}{DETACHED_SEAL_SUFFIX}"), seal).await,
-            // The file has been merged away since it was listed, unless the store has been unmounted.
-            Err(_) if store.size_of(&key).await? == 0 => store.check_identity().await,
+            // The file has been merged away since it was listed.
+            Err(_) if store.size_of(&key).await? == 0 => Ok(()),
             outcome => outcome.map(drop),
         }
     }

@@ -2,6 +2,7 @@
 
 mod earlier_avro;
 mod revisions;
+mod swapped_stores;
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -117,7 +118,7 @@ fn a_chunk_reads_the_same_from_memory_from_the_log_and_from_the_table() {
         assert_eq!(first_reads.last(), Some(&shown(&fixture.elsewhere(), &decision)));
         fixture.add(&mut writer, &decision);
         if !decision.from.seq.is_multiple_of(3) || decision.to.seq == 40 {
-            writer.commit(0, || Ok(())).unwrap();
+            writer.commit(0).unwrap();
         }
     }
     assert!(first_reads[39].contains("late") && first_reads[39].contains("on_time"));
@@ -137,52 +138,11 @@ fn a_deposed_writer_adds_nothing() {
     let decision = fixture.decide();
     let mut writers = [(); 2].map(|()| TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap());
     writers.iter_mut().for_each(|writer| fixture.add(writer, &decision));
-    assert!(writers[1].commit(0, || Ok(())).is_ok() && writers[0].commit(0, || Ok(())).is_err());
+    assert!(writers[1].commit(0).is_ok() && writers[0].commit(0).is_err());
     writers[1].collect_garbage(YEAR, &HashSet::new()).unwrap();
     assert_eq!(fixture.count_rows(&fixture.table_snapshot()), Ok(2));
     let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
     assert_eq!(std::fs::read_dir(folder).unwrap().count(), 2, "the deposed writer's file was left");
-}
-
-#[test]
-fn a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written() {
-    let mut fixture = StreamFixture::new();
-    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
-    let decision = fixture.decide();
-    fixture.add(&mut writer, &decision);
-    let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
-    let count_files = || std::fs::read_dir(&folder).unwrap().count();
-    let at_first = count_files();
-    let check_store =
-        || if count_files() > at_first { Err(Failure::Transient("an old copy".to_owned())) } else { Ok(()) };
-    assert!(writer.commit(0, check_store).is_err() && count_files() > at_first);
-    assert_eq!(TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap().committed(), decision.from);
-}
-
-#[test]
-fn nothing_counts_as_stored_if_the_store_was_swapped_only_while_it_was_written() {
-    let mut fixture = StreamFixture::new();
-    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
-    let decision = fixture.decide();
-    let folder = fixture.dir.path().join(format!("store/streams/{}", fixture.stream.id()));
-    // By the time of the check the real store is back, without what was written to the copy.
-    let swap_back = |part: &str| {
-        let _may_not_exist = std::fs::remove_dir_all(folder.join(part));
-        Ok(())
-    };
-    fixture.add(&mut writer, &decision);
-    assert!(writer.commit(0, || swap_back("table")).is_err());
-
-    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
-    assert_eq!(writer.committed(), decision.from);
-    writer.checkpoint().unwrap();
-    assert!(
-        writer.check_checkpoint(|| Ok(())).is_ok() && writer.check_checkpoint(|| swap_back("checkpoints")).is_err()
-    );
-
-    (1..PAGE_DECISIONS).for_each(|_| drop(fixture.decide()));
-    let check_page = || fixture.runtime.block_on(fixture.stream.check_page_landed(0, &fixture.head));
-    assert!(check_page().is_ok() && swap_back("decisions").and_then(|()| check_page()).is_err());
 }
 
 #[test]
@@ -193,7 +153,7 @@ fn a_file_that_was_merged_away_stays_while_it_is_fresh_or_pinned() {
     for _ in 0..8 {
         let decision = fixture.decide();
         fixture.add(&mut writer, &decision);
-        writer.commit(0, || Ok(())).unwrap();
+        writer.commit(0).unwrap();
         versions.push(fixture.table_snapshot());
     }
     writer.collect_garbage(SECOND, &HashSet::new()).unwrap();
@@ -344,9 +304,9 @@ fn a_stream_can_be_recovered_whenever_its_metadata_is_lost() {
     for step in 1..=108 {
         let decision = fixture.decide();
         fixture.add(&mut writer, &decision);
-        writer.commit(0, || Ok(())).unwrap();
+        writer.commit(0).unwrap();
         if step % 20 == 0 {
-            let (stream, first_needed) = (&fixture.stream, writer.checkpoint().unwrap());
+            let (stream, first_needed) = (&fixture.stream, writer.checkpoint().unwrap().first_needed);
             fixture.runtime.block_on(stream.log(0).trim(writer.committed().offset)).unwrap();
             fixture.runtime.block_on(stream.forget(0, first_needed, YEAR)).unwrap();
         } else if step % 13 == 0 {

@@ -20,7 +20,7 @@ impl StreamFixture {
     fn commit_next(&mut self, writer: &mut TableWriter, now: Micros) -> Decision {
         let decision = self.decide();
         self.add(writer, &decision);
-        writer.commit(now, || Ok(())).unwrap();
+        writer.commit(now).unwrap();
         decision
     }
 

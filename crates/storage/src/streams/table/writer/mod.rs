@@ -3,6 +3,8 @@
 //! Invariant: a file is durable before a manifest lists it, and is deleted only well after the last manifest that did.
 //! After any failure the writer must be dropped, and its successor starts from what is stored.
 
+mod checkpoints;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +12,15 @@ use std::time::Duration;
 use firstlight_model::Failure;
 use firstlight_model::stream::parts::{Merge, TablePart, append_gap, close, merged, next_merge};
 use firstlight_model::stream::retention::{self, Witness};
-use firstlight_model::stream::{Decision, Micros, PartitionPin, Position, micros};
+use firstlight_model::stream::{Decision, Micros, Position, micros};
 
+pub use self::checkpoints::Checkpointed;
 use super::StreamTable;
 use super::manifest::Manifest;
 use super::parquet_buffer::ParquetBuffer;
 use super::unlisted::first_row_entry;
 use crate::meta::Version;
-use crate::streams::recovery::Checkpoint;
+use crate::shared::SharedStore;
 use crate::streams::{ChunkBuilder, ChunkRows, Stream, fenced_put};
 use crate::tables::Table;
 
@@ -40,6 +43,8 @@ const FULL_CHUNKS_HELD: u64 = 4;
 /// The single writer of a partition's manifest.
 pub struct TableWriter {
     stream: Arc<Stream>,
+    /// It fails once a loss is accepted that the manifest does not allow for.
+    store: SharedStore,
     partition: u32,
     manifest: Manifest,
     /// How many of the cluster's accepted losses the manifest allows for.
@@ -49,10 +54,10 @@ pub struct TableWriter {
     position: Position,
     buffers: [Option<ParquetBuffer>; 2],
     is_in_backlog: bool,
-    /// The serial of this writer's last checkpoint, and the first decision that it needs.
-    checkpointed: Option<(u64, u64)>,
-    /// The pins in that checkpoint.
-    checkpointed_pins: Vec<PartitionPin>,
+    /// This writer's last checkpoint.
+    checkpointed: Option<Checkpointed>,
+    /// The keys of the parts that the store's checkpoint lists.
+    checkpointed_parts: HashSet<String>,
     witness: Witness,
 }
 
@@ -69,6 +74,7 @@ impl TableWriter {
         manifest.revision = stream.revision();
         let (position, version) = (manifest.position, stored.map(|stored| stored.version));
         let mut writer = TableWriter {
+            store: stream.stores.store.clone().until_losses_exceed(accepted_losses),
             stream,
             partition,
             manifest,
@@ -78,7 +84,7 @@ impl TableWriter {
             buffers: [None, None],
             is_in_backlog: false,
             checkpointed: None,
-            checkpointed_pins: Vec::new(),
+            checkpointed_parts: HashSet::new(),
             witness: Witness::default(),
         };
         let has_room = writer.manifest.retired.len() < RETIRED_MAX_AT_CLAIM;
@@ -98,27 +104,19 @@ impl TableWriter {
     ///
     /// Call it straight after the claim: the store's old checkpoint names the files that have since been merged away, and
     /// a new checkpoint would replace it.
-    pub fn accept_losses(
-        &mut self,
-        count: u64,
-        now: Micros,
-        check_store: impl Fn() -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
+    pub fn accept_losses(&mut self, count: u64, now: Micros) -> Result<(), Failure> {
         if count <= self.accepted_losses {
             return Ok(());
         }
-        check_store()?;
+        self.store = self.store.clone().until_losses_exceed(count);
+        self.stream.stores.runtime.block_on(self.store.confirm(&[]))?;
         let (stream, partition) = (self.stream.clone(), self.partition);
         let surviving = stream.stores.runtime.block_on(stream.surviving_parts(partition, &self.manifest))?;
         let in_gaps = |parts: &[TablePart]| parts.iter().filter(|it| it.is_gap()).map(|it| it.rows).sum::<u64>();
         let [records, rejected] = StreamTable::BOTH.map(|kind| {
             in_gaps(&surviving[kind as usize]).saturating_sub(in_gaps(&self.manifest.parts[kind as usize]))
         });
-        self.manifest.retired.retain(|(kind, name, _)| surviving[*kind as usize].iter().all(|it| it.name != *name));
-        // An expired index may hold files that are listed again. Those expire once more.
-        self.manifest.expired.clear();
-        self.manifest.parts = surviving;
-        self.date_parts(now);
+        self.list_again(surviving, now);
         self.accepted_losses = count;
         if records + rejected > 0 {
             let why = format!(
@@ -128,17 +126,12 @@ impl TableWriter {
             tracing::error!(stream = stream.name(), why, "the stream's tables go on without some rows");
             self.note_loss(why, now)?;
         }
-        self.commit(now, check_store)
+        self.commit(now)
     }
 
     /// Moves past the decision that resumed the partition, unless the table has done so. Call it before any chunk is
     /// added. The table has all that it will get of the chunks up to there, and a gap stands for the rest.
-    pub fn resume(
-        &mut self,
-        resumption: &Decision,
-        now: Micros,
-        check_store: impl Fn() -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
+    pub fn resume(&mut self, resumption: &Decision, now: Micros) -> Result<(), Failure> {
         let Some(loss) = resumption.loss.as_ref().filter(|_| self.position.seq < resumption.to.seq) else {
             return Ok(());
         };
@@ -150,7 +143,16 @@ impl TableWriter {
         }
         self.note_loss(loss.what.clone(), now)?;
         self.position = resumption.to;
-        self.commit(now, check_store)
+        self.commit(now)
+    }
+
+    /// Replaces the tables' parts with some that may have been retired since.
+    fn list_again(&mut self, parts: [Vec<TablePart>; 2], now: Micros) {
+        self.manifest.retired.retain(|(kind, name, _)| parts[*kind as usize].iter().all(|it| it.name != *name));
+        // An expired index may hold files that are listed again. Those expire once more.
+        self.manifest.expired.clear();
+        self.manifest.parts = parts;
+        self.date_parts(now);
     }
 
     fn note_loss(&mut self, why: String, now: Micros) -> Result<(), Failure> {
@@ -227,11 +229,8 @@ impl TableWriter {
         Ok(())
     }
 
-    /// Commits all added chunks to the tables, and then runs the merges that are due. `check_store` must pass both before
-    /// and after a file is written, and the file must then be there, or the manifest does not list it.
-    pub fn commit(&mut self, now: Micros, check_store: impl Fn() -> Result<(), Failure>) -> Result<(), Failure> {
-        check_store()?;
-        let mut written = Vec::new();
+    /// Stores the uncommitted rows as files, for the next manifest to list.
+    fn store_buffers(&mut self, now: Micros) -> Result<(), Failure> {
         for kind in StreamTable::BOTH {
             let Some(mut buffer) = self.buffers[kind as usize].take() else { continue };
             let (name, rows) = (self.next_name("parquet"), buffer.rows);
@@ -241,15 +240,18 @@ impl TableWriter {
                 buffer.writer.append_key_value_metadata(first_row_entry(first_row));
             }
             let bytes = self.store_file(kind, &name, buffer)?;
-            written.push(kind.key(self.stream.id(), &name));
             let full_bytes = self.full_bytes();
             let parts = &mut self.manifest.parts[kind as usize];
             // Full parts must stay a prefix of the list, so a large file after small ones waits to be merged with them.
             let is_full = bytes >= full_bytes && parts.iter().all(|part| part.is_full);
             parts.push(TablePart { is_full, stored: Some((now, now)), ..TablePart::file(name, rows, bytes) });
         }
-        check_store()?;
-        written.iter().try_for_each(|key| self.check_landed(key))?;
+        Ok(())
+    }
+
+    /// Commits all added chunks to the tables, and then runs the merges that are due.
+    pub fn commit(&mut self, now: Micros) -> Result<(), Failure> {
+        self.store_buffers(now)?;
         self.manifest.position = self.position;
         self.store_manifest()?;
         let held_from =
@@ -259,7 +261,7 @@ impl TableWriter {
         for kind in StreamTable::BOTH {
             retention::close_old(&mut self.manifest.parts[kind as usize], stored_since);
             while let Some(merge) = next_merge(&self.manifest.parts[kind as usize], self.full_bytes(), stored_since) {
-                match self.merge(kind, &merge, now, &check_store) {
+                match self.merge(kind, &merge, now) {
                     Err(Failure::Permanent(why)) => {
                         tracing::error!(stream = self.stream.name(), why, "cannot merge some of the table's files");
                         self.leave_unmerged(kind, &merge)?;
@@ -270,39 +272,6 @@ impl TableWriter {
             }
         }
         Ok(())
-    }
-
-    /// Makes what is committed recoverable without the metadata store. Only then may the log be trimmed to it, or a
-    /// retired part be deleted. Returns the first decision that must be kept.
-    pub fn checkpoint(&mut self) -> Result<u64, Failure> {
-        let stream = self.stream.clone();
-        let pins = stream.stores.runtime.block_on(stream.pins())?.of_partition(self.partition as usize);
-        match self.checkpointed {
-            Some((serial, first_needed)) if serial == self.manifest.serial && pins == self.checkpointed_pins => {
-                return Ok(first_needed);
-            }
-            Some(_) => {}
-            // An older release may have created the stream.
-            None => stream.stores.runtime.block_on(stream.store_definition())?,
-        }
-        let head = stream.stores.runtime.block_on(stream.head(self.partition))?.map(|(head, _)| head);
-        // A recovery must find the definition that the head was written by.
-        stream.check_knows(head.as_ref().map_or(0, |head| head.revision))?;
-        let clock = stream.stores.runtime.block_on(stream.clock(self.partition))?;
-        // The fenced write comes after the read, so a checkpoint with a higher serial never has an earlier head.
-        self.store_manifest()?;
-        let checkpoint = Checkpoint { manifest: self.manifest.clone(), head, pins: Some(pins.clone()), clock };
-        stream.stores.runtime.block_on(stream.store_checkpoint(self.partition, &checkpoint))?;
-        self.checkpointed = Some((self.manifest.serial, checkpoint.first_needed()));
-        self.checkpointed_pins = pins;
-        Ok(checkpoint.first_needed())
-    }
-
-    /// Fails unless `check_store` passes, and the store then holds this writer's last checkpoint.
-    pub fn check_checkpoint(&self, check_store: impl Fn() -> Result<(), Failure>) -> Result<(), Failure> {
-        check_store()?;
-        let Some((serial, _)) = self.checkpointed else { return Ok(()) };
-        self.check_landed(&self.stream.checkpoint_key(self.partition, serial))
     }
 
     /// Takes the parts that have outlived the stream's retention out of the tables, but none that a continuous job needs.
@@ -369,13 +338,7 @@ impl TableWriter {
         self.store_manifest()
     }
 
-    fn merge(
-        &mut self,
-        kind: StreamTable,
-        merge: &Merge,
-        now: Micros,
-        check_store: impl Fn() -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
+    fn merge(&mut self, kind: StreamTable, merge: &Merge, now: Micros) -> Result<(), Failure> {
         let stream = self.stream.clone();
         let (Merge::Files(range) | Merge::Indexes(range)) = merge;
         let old = &self.manifest.parts[kind as usize][range.clone()];
@@ -398,11 +361,9 @@ impl TableWriter {
         } else {
             let part = merged(old, self.next_name("index"), self.full_bytes());
             let (key, index) = (kind.key(stream.id(), &part.name), table.to_bytes());
-            stream.stores.runtime.block_on(stream.stores.store.put(&key, index))?;
+            stream.stores.runtime.block_on(self.store.put(&key, index))?;
             part
         };
-        check_store()?;
-        self.check_landed(&kind.key(stream.id(), &new.name))?;
         // A full file is still referenced by the index that replaces it. Old indexes are tiny, and are kept for old
         // snapshots.
         let old = self.manifest.parts[kind as usize].splice(range.clone(), [new]);
@@ -422,12 +383,8 @@ impl TableWriter {
 
     fn store_file(&self, kind: StreamTable, name: &str, buffer: ParquetBuffer) -> Result<u64, Failure> {
         let (stores, bytes) = (&self.stream.stores, buffer.finish()?);
-        stores.runtime.block_on(stores.store.put_file(&kind.key(self.stream.id(), name), bytes.clone()))?;
+        stores.runtime.block_on(self.store.put_file(&kind.key(self.stream.id(), name), bytes.clone()))?;
         Ok(bytes.len() as u64)
-    }
-
-    fn check_landed(&self, key: &str) -> Result<(), Failure> {
-        self.stream.stores.runtime.block_on(self.stream.stores.store.check_landed(key))
     }
 
     fn store_manifest(&mut self) -> Result<(), Failure> {
