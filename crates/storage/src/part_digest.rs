@@ -1,11 +1,15 @@
-//! The digest that a saved table's part carries in its name, from its writer to the node that seals the table.
+//! The digest that a saved table's part gets as it is written. The table's `_SUCCESS` lists them, for the node that seals it.
 //!
 //! It is the sum of the hashes of the part's pages, each seeded with its offset, so pieces may be hashed in any order.
+
+use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const PAGE_BYTES: usize = 16 << 10;
-const TAG: &str = "-xxh";
+
+/// The digests of a table's parts, by their names. It is stored as JSON.
+pub(crate) type PartDigests = BTreeMap<String, u64>;
 
 /// Digests a run of a part's bytes, in order.
 #[derive(Default)]
@@ -33,18 +37,7 @@ impl PartDigest {
         self.page.extend_from_slice(bytes);
     }
 
-    /// What goes before the extension in the part's name.
-    pub(crate) fn tag(&self) -> String {
-        format!("{TAG}{:016x}", self.total())
-    }
-
-    /// The digest in a part's name. Uploads, and the parts of earlier releases, have none.
-    pub(crate) fn in_name(name: &str) -> Option<u64> {
-        let (_, tagged) = name.strip_prefix("part-")?.split_once(TAG)?;
-        u64::from_str_radix(tagged.split('.').next()?, 16).ok()
-    }
-
-    fn total(&self) -> u64 {
+    pub(crate) fn total(&self) -> u64 {
         self.sum.wrapping_add(Self::of_piece(self.page_offset, &self.page))
     }
 }

@@ -35,8 +35,16 @@ class Halts:
         self.world.run("stream", "create", HALTING, *DEFINITION, *log)
         id = self.status()["id"]
         self.topic = HALTING if is_theirs else f"firstlight.{HALTING}.{id}"
-        self.create_in_store(f"streams/{id}/accept-loss")
-        return [self.clients.spawn(HALTING, self.keep_losing)]
+        self.acceptance = f"streams/{id}/accept-loss"
+        self.create_in_store(self.acceptance)
+        return [self.clients.spawn(HALTING, self.keep_losing), self.clients.spawn("accepting", self.keep_accepting)]
+
+    def keep_accepting(self, _rng: Random, _name: str) -> None:
+        """Each node that starts uses the file up. The store may be away."""
+        while self.clients.sending:
+            with suppress(OSError):
+                self.create_in_store(self.acceptance)
+            time.sleep(0.2)
 
     def create_in_store(self, path: str) -> None:
         """A log that was trimmed past its table looks like a restore, so nodes start only if a file allows it."""

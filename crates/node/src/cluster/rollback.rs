@@ -104,6 +104,10 @@ impl Witness for RollbackDetector {
     fn accepted_losses(&self) -> u64 {
         self.known.lock().accepted_losses
     }
+
+    fn cluster_id(&self) -> u64 {
+        self.cluster_id
+    }
 }
 
 impl RollbackDetector {

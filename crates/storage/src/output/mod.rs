@@ -33,7 +33,7 @@ pub use self::allowed::AllowedOutputs;
 use self::objects::ObjectOutput;
 use crate::durable::{create_folder, sync_folder};
 use crate::objects::{Address, Upload};
-use crate::part_digest::PartDigest;
+use crate::part_digest::{PartDigest, PartDigests};
 use crate::shared::check_mounted_above;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -91,6 +91,15 @@ enum Sink {
 pub struct Part {
     draft: String,
     extension: String,
+    #[serde(default, deserialize_with = "firstlight_model::stored::since::<6, _, _>")]
+    digest: Option<u64>,
+}
+
+/// What `_SUCCESS` holds: nothing, unless the parts have digests.
+fn success_marker(parts: &[Part]) -> Vec<u8> {
+    let digests = parts.iter().enumerate().filter_map(|(number, part)| Some((part.name(number), part.digest?)));
+    let digests = PartDigests::from_iter(digests);
+    if digests.is_empty() { Vec::new() } else { serde_json::to_vec(&digests).expect("digests are plain data") }
 }
 
 impl Part {
@@ -168,7 +177,8 @@ impl Output {
                 // Link and do not move: the next coordinator needs the file if this one never commits.
                 link_or_copy(&self.staging.join(&part.draft), &folder.join(part.name(number)))?;
             }
-            File::create_new(folder.join(SUCCESS))?.sync_all()?;
+            let mut marker = File::create_new(folder.join(SUCCESS))?;
+            marker.write_all(&success_marker(parts)).and_then(|()| marker.sync_all())?;
             sync_folder(&folder).and_then(|()| sync_folder(&self.staging))
         };
         build().map_err(|error| self.failure(&error))
@@ -291,13 +301,13 @@ impl PartFile {
     /// Makes the file durable.
     pub fn finish(self) -> Result<Part, Failure> {
         let PartFile { sink, output, extension, digest, .. } = self;
-        let extension = digest.map(|digest| digest.tag()).unwrap_or_default() + extension;
+        let (extension, digest) = (extension.to_owned(), digest.map(|digest| digest.total()));
         let file = match sink {
             Sink::File(file) => file,
             Sink::Object { name, upload } => {
                 upload.finish()?;
                 output.in_store()?.map_or(Ok(()), ObjectOutput::check_open)?;
-                return Ok(Part { draft: name, extension });
+                return Ok(Part { draft: name, extension, digest });
             }
         };
         let keep = || {
@@ -307,7 +317,7 @@ impl PartFile {
             sync_folder(&output.staging)?;
             Ok(path.file_name().unwrap_or_default().to_string_lossy().into_owned())
         };
-        Ok(Part { draft: keep().map_err(|error| output.failure(&error))?, extension })
+        Ok(Part { draft: keep().map_err(|error| output.failure(&error))?, extension, digest })
     }
 }
 

@@ -94,7 +94,7 @@ impl ObjectOutput {
                 async move { move_into_place(&self.staging.join(&draft)?, &folder.join(&name)?).await }
             })
             .await?;
-        self.mark(&folder.join(SUCCESS)?, Vec::new()).await?;
+        self.mark(&folder.join(SUCCESS)?, super::success_marker(&parts)).await?;
         match self.target.has_folders() {
             true => match folder.store().rename_if_not_exists(folder.key(), self.target.key()).await {
                 Err(Error::AlreadyExists { .. }) => Ok(self.taken()),

@@ -223,6 +223,15 @@ impl SharedStore {
         Ok(if frames.len() == 1 { frames.pop() } else { Some(frames.concat().into()) })
     }
 
+    /// Reads all of an object that has no frames. One that is absent is empty.
+    pub async fn get_file(&self, key: &str) -> Result<Bytes, Failure> {
+        // S3 serves no range of an empty object.
+        let object =
+            if self.size_of(key).await? == 0 { None } else { self.unless_absent(|| self.open_object(key)).await? };
+        let Some(object) = object else { return Ok(Bytes::new()) };
+        object.bytes().await.map_err(|error| failed("read", key, error))
+    }
+
     /// Starts an object that is too large to hold in memory. Nothing is visible until [`FrameWriter::finish`].
     pub fn writer(&self, key: &str) -> Result<FrameWriter, Failure> {
         Ok(FrameWriter::new(self.clone(), path_of(key)?))

@@ -31,6 +31,9 @@ pub trait Witness: Debug + Send + Sync {
 
     /// How often the operator has made an old copy the real store, as of the last look at that record.
     fn accepted_losses(&self) -> u64;
+
+    /// The random id of the cluster that the store belongs to.
+    fn cluster_id(&self) -> u64;
 }
 
 /// What a handle demands of its store. By default, that is nothing.
@@ -73,6 +76,11 @@ impl SharedStore {
     /// How many losses this node knows to have been accepted. When it rises, what was written before may be gone.
     pub fn accepted_losses(&self) -> u64 {
         self.trust.witness.as_ref().map_or(0, |witness| witness.accepted_losses())
+    }
+
+    /// The id of the store's cluster, if it has a witness.
+    pub(crate) fn cluster_id(&self) -> Option<u64> {
+        self.trust.witness.as_ref().map(|witness| witness.cluster_id())
     }
 
     /// Fails unless the store holds [`SharedStore::write_identity`]'s mark.

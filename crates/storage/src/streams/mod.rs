@@ -35,6 +35,7 @@ mod chunk_rows;
 mod continuity;
 mod decisions;
 mod log;
+mod orphans;
 mod pins;
 mod progress;
 mod recovery;
@@ -330,7 +331,7 @@ impl Streams {
         let mut entry = StreamEntry {
             topic_id,
             warnings,
-            ..StreamEntry::new(StreamId(rand::random()), name, definition, created, partitions)
+            ..StreamEntry::new(self.new_id(), name, definition, created, partitions)
         };
         // Opening validates the definition, before anything is stored.
         let mut stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;

@@ -53,6 +53,8 @@ pub(super) struct PartitionState {
     pub(super) view: PartitionView,
     /// The highest serial of its manifest that this node has seen.
     pub(super) serial_seen: AtomicU64,
+    /// The offset that had been decided when this node started, if the start could not rule out a restore.
+    pub(super) unchecked_at: OnceLock<u64>,
     pub(super) admissions: watch::Sender<Admissions>,
 }
 
@@ -201,8 +203,8 @@ impl Stream {
     pub(super) fn state_of(&self, partition: u32) -> &PartitionState {
         self.shared.partitions[partition as usize].get_or_init(|| {
             let log = self.log_store.backend().partition(&Topic::of(&self.entry), partition);
-            let (view, serial_seen, admissions) = Default::default();
-            Box::new(PartitionState { log, view, serial_seen, admissions })
+            let (view, serial_seen, unchecked_at, admissions) = Default::default();
+            Box::new(PartitionState { log, view, serial_seen, unchecked_at, admissions })
         })
     }
 }

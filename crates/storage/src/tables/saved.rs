@@ -15,7 +15,7 @@ use super::indexing::{indexing_threads, thread_pool};
 use super::inspection::{BlockSizes, in_parallel};
 use super::names::natural_order;
 use super::{Table, build};
-use crate::part_digest::PartDigest;
+use crate::part_digest::{PartDigest, PartDigests};
 use crate::shared::SharedStore;
 
 /// Every node holds a table's checksums, so a table that would have more pages than this gets larger ones.
@@ -29,12 +29,14 @@ const PIECE_BYTES: u64 = 2 << 20;
 
 impl FileList {
     /// Reads the files at `key` in the `store`, to take their checksums. They are those of the `former` index, if the table
-    /// has one, and else all that are there. Blocks the calling thread.
+    /// has one, and else all that are there. If a job wrote them, they must match the digests in its `success_marker`.
+    /// Blocks the calling thread.
     pub fn seal(
         store: &SharedStore,
         key: String,
         reading: TableDefinition,
         former: Option<&Table>,
+        success_marker: &[u8],
     ) -> Result<FileList, Failure> {
         let path = store.location_of(&key);
         let (definition, first_folder, entries) = match former.map(|former| &former.index.layout) {
@@ -61,18 +63,18 @@ impl FileList {
             })?;
             let (hashes, shares): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
             let digest = shares.into_iter().fold(0, u64::wrapping_add);
-            if PartDigest::in_name(&entry.path).is_some_and(|written| written != digest) {
-                return Err(Failure::Permanent(format!(
-                    "{key}/{} in the shared store is damaged: it fails the checksum that it was written with. Check the \
-                     store's disks, and save the table again",
-                    entry.path
-                )));
-            }
             let listed = ListedFile { size_bytes, fingerprint, page_bytes, page_hashes: hashes.concat() };
-            Ok((entry.path.clone(), Arc::new(listed)))
+            Ok(((entry.path.clone(), Arc::new(listed)), (entry.path.clone(), digest)))
         };
         let threads = thread_pool(SEALING_THREADS.min(1 + (table_bytes / PIECE_BYTES) as usize))?;
-        let files = threads.install(|| in_parallel(&entries, seal_file))?.into_iter().collect();
+        let (files, digests): (_, PartDigests) =
+            threads.install(|| in_parallel(&entries, seal_file))?.into_iter().unzip();
+        if !success_marker.is_empty() && serde_json::from_slice(success_marker).ok() != Some(digests) {
+            return Err(Failure::Permanent(format!(
+                "the files in {} fail the checksums that they were written with: check the store's disks, and save the table again",
+                store.location_of(&key)
+            )));
+        }
         Ok(FileList { key, definition, first_folder, files })
     }
 

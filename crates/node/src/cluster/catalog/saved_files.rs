@@ -8,6 +8,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use firstlight_model::api::{SampleOptions, SampleState, TableDefinition, TableSummary};
 use firstlight_model::saved::{RelationKind, SAVED, SavedId};
 use firstlight_model::stored::{decode, encode};
@@ -178,10 +179,14 @@ impl Catalog {
             "the files in {} are not those that were saved: restore them from a backup, and move any others away",
             self.saved_folder(id)
         ));
+        let marker = match entry {
+            None => self.store.get_file(&format!("{}/_SUCCESS", id.rows_key())).await?,
+            Some(_) => Bytes::new(),
+        };
         let indexed = run_blocking(move || {
             let list = match stored.or_else(|| index.as_ref()?.file_list().cloned()) {
                 Some(list) => list,
-                None => Arc::new(FileList::seal(&store, id.rows_key(), reading, index.as_deref())?),
+                None => Arc::new(FileList::seal(&store, id.rows_key(), reading, index.as_deref(), &marker)?),
             };
             Ok((list.index(&store, index.as_deref())?, list))
         });

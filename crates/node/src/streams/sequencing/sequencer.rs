@@ -349,7 +349,11 @@ impl SequencerDriver<'_> {
     fn halt_for_loss(&self, why: String) -> Failure {
         match self.owned.wait(self.owned.stream.check_topic()) {
             Ok(Some(TopicChange::Fatal(why))) => self.halt(why),
-            _ => self.halt(why),
+            _ => {
+                let OwnedPartition { stream, partition, .. } = self.owned;
+                let allowing = stream.allow_for_unseen_restore(*partition, self.sequencer.head().position.offset);
+                self.owned.wait(allowing).err().unwrap_or_else(|| self.halt(why))
+            }
         }
     }
 

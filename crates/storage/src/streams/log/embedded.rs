@@ -66,6 +66,11 @@ impl LogBackend for EmbeddedLogs {
         self.create(name, partitions).await.map(drop)
     }
 
+    async fn topics(&self) -> Result<Vec<String>, Failure> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        off_the_runtime(self.0.clone(), move |root| fs::read_dir(root)?.map(name).collect()).await
+    }
+
     async fn remove(&self, name: &str) -> Result<(), Failure> {
         off_the_runtime(self.0.join(name), |topic| if topic.exists() { fs::remove_dir_all(topic) } else { Ok(()) })
             .await

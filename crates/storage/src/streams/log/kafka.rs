@@ -261,6 +261,11 @@ impl LogBackend for Kafka {
         self.registry.as_ref()
     }
 
+    async fn topics(&self) -> Result<Vec<String>, Failure> {
+        let metadata = self.ask("firstlight.*", |admin, _| admin.inner().fetch_metadata(None, DEADLINE)).await?;
+        Ok(metadata.topics().iter().map(|topic| topic.name().to_owned()).collect())
+    }
+
     async fn remove(&self, name: &str) -> Result<(), Failure> {
         let deleted = self.admin(name).await?.delete_topics(&[name], &admin_timeouts()).await;
         match deleted.map_err(|error| self.failed("delete", name, error))?.pop() {

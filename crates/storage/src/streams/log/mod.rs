@@ -129,6 +129,8 @@ pub(super) trait LogBackend: Send + Sync {
     async fn mend(&self, _name: &str, _partitions: u32) -> Result<(), Failure> {
         Ok(())
     }
+    /// The names of all the topics that this node may see.
+    async fn topics(&self) -> Result<Vec<String>, Failure>;
     async fn remove(&self, name: &str) -> Result<(), Failure>;
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log>;
     fn as_kafka(&self) -> Result<&kafka::Kafka, Failure> {

@@ -23,16 +23,15 @@ use crate::streams::{Stream, Streams, dropped};
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Streams {
-    /// Fails, saying how much is missing, if a log has been trimmed beyond its stream's table.
+    /// Fails, saying how much is missing, if a log has been trimmed beyond its stream's table, or has lost its stream.
     pub async fn check_logs_are_not_ahead(&self) -> Result<(), Failure> {
         if self.logs.is_none() {
             return Ok(());
         }
         let streams = self.list().await?;
-        // An existing topic is trimmed by its own retention, which says nothing about the stores.
-        let with_own_log = streams.iter().filter(|stream| stream.definition().topic.is_none());
-        let losses = try_join_all(with_own_log.map(|stream| stream.unaccepted_loss())).await?;
-        let losses = Vec::from_iter(losses.into_iter().flatten());
+        let losses = try_join_all(streams.iter().map(|stream| stream.unaccepted_loss()));
+        let (losses, orphans) = tokio::try_join!(losses, self.unaccepted_orphans(LOG_TIMEOUT))?;
+        let losses = Vec::from_iter(losses.into_iter().flatten().chain(orphans));
         if losses.is_empty() {
             return Ok(());
         }
@@ -87,10 +86,30 @@ impl Stream {
         Ok(self.stores.entry_named(self.name()).await?.is_none_or(|entry| entry.id != self.id()))
     }
 
+    fn leave_unchecked(&self, partition: u32, decided_offset: u64) {
+        self.state_of(partition).unchecked_at.get_or_init(|| decided_offset);
+    }
+
+    /// Call it before a partition halts at `decided_offset` for a loss. If this node started without checking its log, and
+    /// nothing has been decided since, a restore may be the cause, and windows' numbers must allow for that.
+    pub async fn allow_for_unseen_restore(&self, partition: u32, decided_offset: u64) -> Result<(), Failure> {
+        if self.state_of(partition).unchecked_at.get() == Some(&decided_offset)
+            && self.log(partition).bounds().await?.0 > self.table_positions().await?[partition as usize].offset
+        {
+            self.raise_window_floor().await?;
+        }
+        Ok(())
+    }
+
     /// Describes what is in neither the log nor the table, unless a halt has reported it or the operator has accepted it.
     ///
     /// The operator's file is exchanged for notes of where each log began, so that it accepts no later loss.
     async fn unaccepted_loss(&self) -> Result<Option<String>, Failure> {
+        // An existing topic is trimmed by its own retention, so a long outage looks the same as a restore.
+        if self.definition().topic.is_some() {
+            (0..).zip(self.positions().await?).for_each(|(partition, it)| self.leave_unchecked(partition, it.offset));
+            return Ok(None);
+        }
         if let Err(failure) = self.log_store.backend().mend(&Topic::of(&self.entry).name, self.partitions()).await {
             tracing::warn!(stream = self.name(), %failure, "cannot make the folders of the stream's log");
         }
@@ -102,7 +121,10 @@ impl Stream {
         // This is read before the notes, since another node may be exchanging it for them.
         let is_accepted = store.size_if_present(&acceptance).await?.is_some();
         let (mut missing, mut notes) = (0, Vec::new());
-        for (partition, ((first, tabled), head)) in first_offsets.iter().zip(tabled).zip(heads).enumerate() {
+        for (partition, ((first, tabled), head)) in (0..).zip(first_offsets.iter().zip(tabled).zip(heads)) {
+            if first.is_none() {
+                self.leave_unchecked(partition, head.as_ref().map_or(0, |head| head.position.offset));
+            }
             let Some(first) = first.filter(|&first| first > tabled.offset) else { continue };
             let note = format!("streams/{}/accepted-losses/{partition}-{first}", self.id());
             if head.is_none_or(|head| head.halted.is_none()) && store.size_if_present(&note).await?.is_none() {

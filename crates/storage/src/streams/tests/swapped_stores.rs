@@ -26,6 +26,10 @@ impl Witness for ScriptedWitness {
     fn accepted_losses(&self) -> u64 {
         0
     }
+
+    fn cluster_id(&self) -> u64 {
+        0
+    }
 }
 
 impl StreamFixture {
