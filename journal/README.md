@@ -230,6 +230,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 431 [A merge on all threads, and the page's last faults](431-a-merge-on-all-threads.md)
 - 260 [Views and saved tables](260-views-and-saved-tables.md)
 - 620 [A saved table is a sealed list of files](620-sealed-tables.md)
+- 680 [The shared store checks its own writes and absences](680-one-durable-write.md)
+- 681 [What a restore of both stores forgets](681-what-a-restore-forgets.md)
+- 682 [What outlives etcd](682-what-outlives-etcd.md)
 - 621 [One outcome for a change to the catalog](621-one-outcome-for-a-change.md)
 - 371 [Uploads that lose nothing, and dropped tables that stay bounded](371-uploads-and-dropped-tables.md)
 - 261 [Skipping blocks through subqueries](261-skipping-through-subqueries.md)

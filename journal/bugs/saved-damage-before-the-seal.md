@@ -1,6 +1,6 @@
 # A saved table's part that is damaged before its job ends is sealed as it is
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** what is left of `saved-tables-have-no-checksums`
 - **Found by:** a tester of the fix
@@ -10,4 +10,7 @@
 
 **Cause.** The checksums are taken by reading the files back after the job has ended, so they vouch for whatever the store has by then.
 
-**Tried.** Nothing yet. The pages must be hashed as they are written, and the hashes must travel with each part: see [the decision](../620-sealed-tables.md).
+**Fix.** Each part is digested as it is written, and the table's `_SUCCESS` lists the digests. The seal computes them again from the bytes that it hashes. If a part differs, is missing or
+is extra, the statement fails and changes nothing.
+
+**Cost.** A saved table's bytes are hashed twice more.

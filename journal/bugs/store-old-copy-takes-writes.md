@@ -1,6 +1,6 @@
 # An old copy of `--store` under running nodes takes windows, results, saved tables and new streams, which are then lost
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of storage, and one of the clients
@@ -9,6 +9,9 @@
 **How it showed.** A copy stood in the store's place for some seconds. Once the real store was back, confirmed windows, running totals,
 archived results, tables, uploads and views were gone.
 
-**Cause.** Only a stream's table checks where its writes landed. Other writers check the cluster's id, which a copy has. (By reading.)
+**Cause.** Only a stream's table checks where its writes landed. Other writers check the cluster's id, which a copy has.
 
-**Tried.** Nothing yet.
+**Fix.** Every write of `SharedStore` checks the mount before and after, and then looks for its object. The callers' checks are deleted. A saved table's parts, which are
+written by path, are confirmed before they are sealed. See [the decision](../680-one-durable-write.md).
+
+**Cost.** In a folder, each write also lists the heartbeats and reads one key of the metadata store, so it waits while that is away. Not measured.

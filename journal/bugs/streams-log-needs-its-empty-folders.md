@@ -1,6 +1,6 @@
 # After a restore of every file but no empty folder, a stream on the embedded log answers 503 for good
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -12,4 +12,6 @@ check its disk".
 **Cause.** Only `EmbeddedLogs::create` makes a partition's `drafts`, `floors` and `messages`. The first is empty in a stopped cluster, and the others often are. The check at the
 start passes over a log that gives an error. A fix must tell such a log from one that is lost.
 
-**Tried.** Nothing yet.
+**Fix.** A node that starts makes each embedded log's missing folders. A log that has really lost messages then ends before its decisions do, and its partition halts.
+
+**Cost.** None.

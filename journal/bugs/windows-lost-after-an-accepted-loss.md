@@ -1,6 +1,6 @@
 # Windows that are published after an accepted loss are lost at the next takeover
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of storage
@@ -8,7 +8,9 @@
 
 **How it showed.** Windows 3 and 4 were read after the acceptance. After a restart they were "gone from the shared store".
 
-**Cause.** A coordinator saves its epoch's start once. That went with the loss, and the coordinator never hears of an acceptance. (By
-reading.)
+**Cause.** A coordinator saves its epoch's start once. That went with the loss, and the coordinator never hears of an acceptance.
 
-**Tried.** Nothing yet.
+**Fix.** Every check of the store tells its node how many losses have been accepted. When that count has risen, a coordinator saves its epoch's start and its reserved numbers
+again, and also the whole of a cut that it was saving.
+
+**Cost.** None.

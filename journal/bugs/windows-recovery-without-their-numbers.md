@@ -1,6 +1,6 @@
 # `stream recover` accepts a folder that lacks `window-numbers/`, and windows' numbers are then used twice
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -13,4 +13,7 @@ The named query's next window still had `seq` 1, which readers had had for anoth
 **Cause.** No checkpoint says which names have numbers reserved, so an empty listing passes (`storage/src/streams/window_numbers.rs`). A repeat of `Streams::recover`
 returns before `prepare`.
 
-**Tried.** Nothing yet.
+**Fix.** Each reservation has a twin below `checkpoints/`, which comes before the files that a recovery demands. A repeat of `stream recover` reads the reservations again.
+A list of names in the checkpoint would not do, since a name may be newer than the last one. A folder that an earlier release wrote has no twins, and needs the repeat.
+
+**Cost.** One more write for each thousand windows.
