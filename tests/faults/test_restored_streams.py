@@ -125,3 +125,17 @@ def test_a_topic_that_has_expired_since_the_backup_stops_its_stream_and_no_numbe
         produce(range(10, 25))
         (window,), _ = windows(cluster.api, job, 1)
         assert window["seq"] > last, f"the number {window['seq']} was used before"
+
+
+def test_a_stream_whose_own_topic_is_gone_says_so(tmp_path):
+    """So it is after a restore from before its drop."""
+    with (
+        running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka,
+        running_cluster(Firstlight(), tmp_path, nodes=1, kafka=kafka.addresses, **SMALL) as cluster,
+    ):
+        create(cluster.api, "1s", partitions=1)
+        topic, admin = f"firstlight.scans.{status(cluster.api)['id']}", kafka.admin()
+        cluster.down()
+        admin.delete_topics([topic])[topic].result()
+        cluster.up()
+        wait_until(lambda: "has been deleted" in str(status(cluster.api)["warnings"]), "the stream warns of it")

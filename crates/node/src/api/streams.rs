@@ -68,10 +68,13 @@ impl StreamsApi {
             |_| Failure::Permanent(format!("{id:?} is no stream's id: give the name of its folder in streams/"));
         let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
         self.refuse_names_in_use(name).await?;
-        let prepare = || async {
+        let prepare = |is_repeat: bool| async move {
             self.refuse_names_in_use(name).await?;
             for (query, reserved) in self.streams.reserved_window_numbers(id).await? {
-                skip_window_numbers(&self.records, &query, reserved).await?;
+                // A name that this cluster knows may since have made reservations of its own.
+                if !(is_repeat && self.records.name(&query).await?.is_some()) {
+                    skip_window_numbers(&self.records, &query, reserved).await?;
+                }
             }
             Ok(())
         };

@@ -56,19 +56,20 @@ impl Checkpoint {
 impl Streams {
     /// Takes over the stream whose folder, `streams/ID`, has been moved here from a cluster that lost its metadata
     /// store. A repeat changes nothing, and a failure loses nothing: it writes no tombstone, so no purge follows.
-    /// `prepare` runs while the name is reserved, before any query can find the stream, and again at a repeat.
+    /// `prepare` runs while the name is reserved, before any query can find the stream. A repeat runs it too, and
+    /// passes it `true`.
     pub async fn recover<Check: Future<Output = Result<(), Failure>>>(
         &self,
         name: &str,
         id: StreamId,
-        prepare: impl Fn() -> Check,
+        prepare: impl Fn(bool) -> Check,
     ) -> Result<Arc<Stream>, Failure> {
         let (meta, store) = (&self.stores.meta, &self.stores.store);
         loop {
             if let Some(stream) = self.named(name).await? {
                 let taken = format!("another stream has the name {name}: run `firstlight stream drop` first");
                 return if stream.id() == id {
-                    prepare().await.map(|()| stream)
+                    prepare(true).await.map(|()| stream)
                 } else {
                     Err(Failure::Permanent(taken))
                 };
@@ -80,7 +81,7 @@ impl Streams {
             let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
             // The reservation comes before the check, since a purge revokes it before it deletes anything.
             let Some(reservation) = self.reserve(name).await? else { continue };
-            prepare().await?;
+            prepare(false).await?;
             if meta.get(&format!("{DROPPED_PREFIX}{id}")).await?.is_some() {
                 return Err(dropped(name));
             }

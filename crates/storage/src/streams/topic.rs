@@ -57,12 +57,24 @@ impl Stream {
     /// The ways in which the log's settings could lose records. An external topic's settings may change, so Kafka is
     /// asked again, with a short timeout.
     pub async fn warnings(&self) -> Vec<String> {
-        let Some(topic) = &self.definition().topic else { return self.entry.warnings.clone() };
+        let Some(topic) = &self.definition().topic else {
+            let gone =
+                "the stream's own topic has been deleted, so it takes no records. Its table can still be queried";
+            let gone = self.has_lost_own_topic().await.then(|| gone.to_owned());
+            return self.entry.warnings.iter().cloned().chain(gone).collect();
+        };
         match tokio::time::timeout(INSPECTION_TIMEOUT, self.log_store.backend().inspect(topic)).await {
             Ok(Ok(found)) => found.warnings.into_iter().chain(self.why_unreadable(found.description)).collect(),
             Ok(Err(Failure::Permanent(missing))) => vec![missing],
             _ => self.entry.warnings.clone(),
         }
+    }
+
+    /// A restore from before a stream was dropped brings it back without its topic. An embedded log has no id.
+    async fn has_lost_own_topic(&self) -> bool {
+        let name = Topic::of(&self.entry).name;
+        let inspecting = tokio::time::timeout(INSPECTION_TIMEOUT, self.log_store.backend().inspect(&name));
+        self.entry.topic_id.is_some() && matches!(inspecting.await, Ok(Err(Failure::Permanent(_))))
     }
 
     /// How the topic has changed, if it has.

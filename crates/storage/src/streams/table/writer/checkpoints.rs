@@ -90,22 +90,27 @@ impl TableWriter {
         self.checkpointed_parts = stream.part_keys(&earlier);
         let recent = Vec::from_iter(stream.part_keys(&self.manifest).difference(&self.checkpointed_parts).cloned());
         let Some(lost) = runtime.block_on(self.store.first_missing(&recent))? else { return Ok(()) };
-        tracing::warn!(
-            stream = stream.name(),
-            lost,
-            "the shared store has lost a file, which is made again from the log"
-        );
-        self.rewrite_since(earlier, now).map_err(|failure| {
-            Failure::Transient(format!(
-                "{} is gone, and cannot be made again, so the log is kept until it is restored: {failure}",
-                self.store.location_of(&lost)
-            ))
-        })
+        let committed = self.manifest.clone();
+        match self.rewrite_since(earlier, now) {
+            Ok(()) => {
+                tracing::warn!(stream = stream.name(), lost, "a lost file has been made again from the log");
+                self.commit(now)
+            }
+            // The table goes on. Its next checkpoint fails, and this is then tried again.
+            Err(failure) => {
+                tracing::error!(stream = stream.name(), lost, %failure, "a file is lost, so the log is kept until it is restored");
+                (self.position, self.manifest, self.buffers) = (committed.position, committed, [None, None]);
+                Ok(())
+            }
+        }
     }
 
     fn rewrite_since(&mut self, earlier: Manifest, now: Micros) -> Result<(), Failure> {
         let (stream, partition, end) = (self.stream.clone(), self.partition, self.committed());
-        let sizes = |manifest: &Manifest| manifest.parts.each_ref().map(|it| it.iter().map(|it| it.rows).sum::<u64>());
+        let differs = || Failure::Permanent("the stream has had another loss since".to_owned());
+        if rows_of_no_chunk(&earlier) != rows_of_no_chunk(&self.manifest) {
+            return Err(differs());
+        }
         let committed_sizes = sizes(&self.manifest);
         for kind in StreamTable::BOTH {
             let is_recent = |name: &String| !self.checkpointed_parts.contains(&kind.key(stream.id(), name));
@@ -114,7 +119,6 @@ impl TableWriter {
         }
         self.list_again(earlier.parts, now);
         self.position = earlier.position;
-        let differs = || Failure::Permanent("the stream has stopped or been resumed since".to_owned());
         let mut replay = Replay::default();
         while self.position.seq < end.seq {
             let decisions = stream.stores.runtime.block_on(stream.decisions(partition, self.position.seq..end.seq))?;
@@ -133,6 +137,17 @@ impl TableWriter {
         if self.position.offset != end.offset || !rewritten.eq(committed_sizes) {
             return Err(differs());
         }
-        self.commit(now)
+        Ok(())
     }
+}
+
+/// How many rows each table has, with those in gaps.
+fn sizes(manifest: &Manifest) -> [u64; 2] {
+    manifest.parts.each_ref().map(|parts| parts.iter().map(|part| part.rows).sum())
+}
+
+/// How many rows of each table no replay would give: salvaged records, and notes of losses.
+fn rows_of_no_chunk(manifest: &Manifest) -> [u64; 2] {
+    let ([records, rejected], counts) = (sizes(manifest), manifest.position.counts);
+    [records.abs_diff(counts.rows()), rejected.abs_diff(counts.rejected)]
 }
