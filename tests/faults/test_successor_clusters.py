@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from faults.stopped_cluster import unpacked
+from faults.test_handover import ARCHIVE
 from support import s3
 from support.api import RefusedError
 from support.etcd import running_etcd
@@ -109,17 +109,14 @@ def test_a_second_cluster_on_one_etcd_needs_a_first_token_of_its_own(tmp_path, e
 
 
 def test_a_stream_of_format_4_is_sealed_when_it_is_recovered(tmp_path):
-    with unpacked("0d75ffb4", tmp_path) as (nodes, server, _):
-        shutil.rmtree(tmp_path / "shared" / "metadata")
+    shutil.unpack_archive(ARCHIVE, tmp_path)
+    shutil.rmtree(tmp_path / "shared" / "metadata")
+    (old,) = tmp_path.glob("shared/store/cluster-*")
+    with Nodes(tmp_path) as nodes:
         api = nodes.start("a")
-        (definition,) = (tmp_path / "kept").rglob("scans.definition")
-        folder, old = definition.parent, definition.parents[2].name
-        clusters = {part for key in server.list("kept") for part in key.split("/") if part.startswith("cluster-")}
-        (new,) = clusters - {old}
-        for file in filter(lambda it: it.is_file(), folder.rglob("*")):
-            server.write(str(file.relative_to(tmp_path)).replace(old, new), file.read_bytes())
+        (new,) = set(tmp_path.glob("shared/store/cluster-*")) - {old}
+        (folder,) = (old / "streams").rename(new / "streams").iterdir()
+        seals = {file.with_suffix(".parquet.seal") for file in folder.glob("table/*.parquet")}
         nodes.firstlight.run("stream", "recover", "scans", folder.name, cluster=api.url)
-        stored = {key.split(f"/{folder.name}/")[-1] for key in server.list("kept") if new in key}
-        seals = {f"{file.relative_to(folder)}.seal" for file in folder.glob("table/*.parquet")}
         assert len(seals) > 1
-        assert seals <= stored
+        assert set(folder.glob("table/*.seal")) == seals

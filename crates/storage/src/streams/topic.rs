@@ -58,8 +58,8 @@ impl Stream {
     /// asked again, with a short timeout.
     pub async fn warnings(&self) -> Vec<String> {
         let Some(topic) = &self.definition().topic else {
-            let gone =
-                "the stream's own topic has been deleted, so it takes no records. Its table can still be queried";
+            let gone = "Kafka shows no topic for the stream, so it takes no records: that has been deleted, or is \
+                        closed to the nodes. Its table can still be queried";
             let gone = self.has_lost_own_topic().await.then(|| gone.to_owned());
             return self.entry.warnings.iter().cloned().chain(gone).collect();
         };

@@ -142,7 +142,10 @@ fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failu
     if owned.wait(stream.check_topic())?.is_some() {
         return Ok(());
     }
-    writer.checkpoint()?;
+    // A missing file must not hold up the salvage. The earlier checkpoint stays good, since nothing is deleted from here on.
+    if writer.first_lost_part() == Ok(None) {
+        writer.checkpoint()?;
+    }
     let mut salvage = Salvage::start(stream.clone(), *partition, &head, writer)?;
     loop {
         let now = owned.wait(node.cluster_clock.now())?;

@@ -75,6 +75,13 @@ impl TableWriter {
         Ok(self.checkpointed.insert(Checkpointed { offset, first_needed, serial, pins, keys, store }).clone())
     }
 
+    /// The key of a part that was committed after the store's checkpoint, and that the store lacks.
+    pub fn first_lost_part(&self) -> Result<Option<String>, Failure> {
+        let parts = self.stream.part_keys(&self.manifest);
+        let recent = Vec::from_iter(parts.difference(&self.checkpointed_parts).cloned());
+        self.stream.stores.runtime.block_on(self.store.first_missing(&recent))
+    }
+
     /// Writes again, from the log, all that was committed since the store's checkpoint, if the store lacks any of it. A file
     /// server that fails over to its replica may go back by a moment, which no heartbeat shows.
     ///
@@ -88,8 +95,8 @@ impl TableWriter {
             earlier => earlier?,
         };
         self.checkpointed_parts = stream.part_keys(&earlier);
-        let recent = Vec::from_iter(stream.part_keys(&self.manifest).difference(&self.checkpointed_parts).cloned());
-        let Some(lost) = runtime.block_on(self.store.first_missing(&recent))? else { return Ok(()) };
+        // If the store cannot say, the next checkpoint asks again.
+        let Ok(Some(lost)) = self.first_lost_part() else { return Ok(()) };
         let committed = self.manifest.clone();
         match self.rewrite_since(earlier, now) {
             Ok(()) => {
