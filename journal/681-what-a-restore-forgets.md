@@ -32,4 +32,5 @@ A stranger's topic matches once in 16 million, and the refusal has a way out.
 ## Starts that cannot be refused
 
 An existing topic that begins after its table looks the same after a restore as after a long outage. A silent log says nothing, and batch queries must not wait for Kafka.
-Both halt. The node remembers that it started without a check, and raises the floor if the partition halts where it stood then.
+Both halt. For a silent log, the node remembers that it started without a check, and raises the floor if the partition halts where it stood then. Doing that for an existing
+topic too [broke the numbering after a plain outage](bugs/windows-numbers-reused-over-an-expired-topic.md).

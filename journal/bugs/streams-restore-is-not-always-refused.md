@@ -4,14 +4,14 @@
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a review of the documents
-- **Tests:** `tests/faults/test_restored_streams.py::test_no_node_starts_on_stores_that_lack_a_newer_stream`, `tests/faults/test_restored_streams.py::test_a_name_that_is_newer_than_the_backup_uses_no_number_twice`, `tests/faults/test_restored_streams.py::test_a_topic_that_has_expired_since_the_backup_stops_its_stream_and_no_number_is_used_twice`
+- **Tests:** `tests/faults/test_restored_streams.py::test_no_node_starts_on_stores_that_lack_a_newer_stream`, `tests/faults/test_restored_streams.py::test_a_name_that_is_newer_than_the_backup_uses_no_number_twice`
 
 **How it showed.** [The recovery guide](../../docs/recovery.md) admits it.
 
 **Cause.** The check at the start needs a witness in the stream's own log: see [the decision](../112-witnesses-of-a-restore.md).
 
 **Fix.** A stream's id now begins with its cluster's, so a log of a forgotten stream refuses the start. The other two cases cannot be refused without refusing a start after an
-ordinary outage, of the cluster or of Kafka. Their partitions halt and say what is missing, which is where an accepted refusal leads too. They now also raise the floor of
-windows' numbers, which was the one silent harm. See [the decision](../681-what-a-restore-forgets.md).
+ordinary outage, of the cluster or of Kafka. Their partitions halt and say what is missing, which is where an accepted refusal leads too. A silent log now also raises the floor of
+windows' numbers. For an existing topic, [that is still open](windows-numbers-reused-over-an-expired-topic.md). See [the decision](../681-what-a-restore-forgets.md).
 
-**Cost.** Each start lists Kafka's topics, and waits up to 5 s for that. A query's numbers also jump if its topic expired during an outage of the cluster.
+**Cost.** Each start lists Kafka's topics, and waits up to 5 s for that.

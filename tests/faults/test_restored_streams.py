@@ -18,6 +18,7 @@ from faults.test_recovery_steps import (
     wait_for_trim,
 )
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import SMALL
 from support.kafka import running_kafka
@@ -95,6 +96,7 @@ def test_a_name_that_is_newer_than_the_backup_uses_no_number_twice(cluster, tmp_
     assert window["seq"] > last, f"the number {window['seq']} was used before"
 
 
+@known_bug("windows-numbers-reused-over-an-expired-topic", match="was used before")
 def test_a_topic_that_has_expired_since_the_backup_stops_its_stream_and_no_number_is_used_twice(tmp_path):
     def produce(seconds: range) -> None:
         producer = kafka.producer()

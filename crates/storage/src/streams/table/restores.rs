@@ -29,7 +29,9 @@ impl Streams {
             return Ok(());
         }
         let streams = self.list().await?;
-        let losses = try_join_all(streams.iter().map(|stream| stream.unaccepted_loss()));
+        // An existing topic is trimmed by its own retention, which says nothing about the stores.
+        let with_own_log = streams.iter().filter(|stream| stream.definition().topic.is_none());
+        let losses = try_join_all(with_own_log.map(|stream| stream.unaccepted_loss()));
         let (losses, orphans) = tokio::try_join!(losses, self.unaccepted_orphans(LOG_TIMEOUT))?;
         let losses = Vec::from_iter(losses.into_iter().flatten().chain(orphans));
         if losses.is_empty() {
@@ -105,11 +107,6 @@ impl Stream {
     ///
     /// The operator's file is exchanged for notes of where each log began, so that it accepts no later loss.
     async fn unaccepted_loss(&self) -> Result<Option<String>, Failure> {
-        // An existing topic is trimmed by its own retention, so a long outage looks the same as a restore.
-        if self.definition().topic.is_some() {
-            (0..).zip(self.positions().await?).for_each(|(partition, it)| self.leave_unchecked(partition, it.offset));
-            return Ok(None);
-        }
         if let Err(failure) = self.log_store.backend().mend(&Topic::of(&self.entry).name, self.partitions()).await {
             tracing::warn!(stream = self.name(), %failure, "cannot make the folders of the stream's log");
         }

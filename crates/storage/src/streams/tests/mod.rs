@@ -316,7 +316,7 @@ fn a_stream_can_be_recovered_whenever_its_metadata_is_lost() {
         }
         let Some(successor) = successors.pop_if(|_| step % 9 == 0) else { continue };
         fixture.runtime.block_on(async {
-            let stream = successor.recover("s", fixture.stream.id(), || async { Ok(()) }).await.unwrap();
+            let stream = successor.recover("s", fixture.stream.id(), |_| async { Ok(()) }).await.unwrap();
             let in_table = stream.table_positions().await.unwrap()[0];
             let table = successor.table(&stream.table_snapshot(StreamTable::Records).await.unwrap()).await.unwrap();
             assert_eq!(table.total_weight(), 2 * in_table.seq);
