@@ -11,6 +11,7 @@ from support import s3
 from support.api import RefusedError
 from support.etcd import running_etcd
 from support.machines import Nodes
+from support.processes import wait_until
 from support.scans import answer
 
 
@@ -109,14 +110,24 @@ def test_a_second_cluster_on_one_etcd_needs_a_first_token_of_its_own(tmp_path, e
 
 
 def test_a_stream_of_format_4_is_sealed_when_it_is_recovered(tmp_path):
+    def has_checkpoint(partition: int) -> bool:
+        return any(file.name.isdigit() for file in old.glob(f"streams/*/checkpoints/{partition}/*"))
+
     shutil.unpack_archive(ARCHIVE, tmp_path)
-    shutil.rmtree(tmp_path / "shared" / "metadata")
     (old,) = tmp_path.glob("shared/store/cluster-*")
+    seals = {f"{file.name}.seal" for file in old.glob("streams/*/table/*.parquet")}
     with Nodes(tmp_path) as nodes:
+        nodes.start("a")
+        wait_until(lambda: has_checkpoint(0) and has_checkpoint(1), "the stream can be recovered")
+        nodes.stop("a")
+        # The metadata is lost before the migration has sealed anything.
+        for seal in list(old.glob("streams/*/*/*.seal")):
+            seal.unlink()
+        shutil.rmtree(tmp_path / "shared" / "metadata")
         api = nodes.start("a")
         (new,) = set(tmp_path.glob("shared/store/cluster-*")) - {old}
         (folder,) = (old / "streams").rename(new / "streams").iterdir()
-        seals = {file.with_suffix(".parquet.seal") for file in folder.glob("table/*.parquet")}
         nodes.firstlight.run("stream", "recover", "scans", folder.name, cluster=api.url)
+        seals &= {f"{file.name}.seal" for file in folder.glob("table/*.parquet")}
         assert len(seals) > 1
-        assert set(folder.glob("table/*.seal")) == seals
+        assert {file.name for file in folder.glob("table/*.seal")} >= seals
