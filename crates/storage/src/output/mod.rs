@@ -33,6 +33,7 @@ pub use self::allowed::AllowedOutputs;
 use self::objects::ObjectOutput;
 use crate::durable::{create_folder, sync_folder};
 use crate::objects::{Address, Upload};
+use crate::part_digest::{PartDigest, PartDigests};
 use crate::shared::check_mounted_above;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -76,6 +77,8 @@ pub struct PartFile {
     output: Output,
     extension: &'static str,
     written_bytes: u64,
+    /// Only a saved table's part has one.
+    digest: Option<PartDigest>,
 }
 
 enum Sink {
@@ -88,6 +91,15 @@ enum Sink {
 pub struct Part {
     draft: String,
     extension: String,
+    #[serde(default, deserialize_with = "firstlight_model::stored::since::<6, _, _>")]
+    digest: Option<u64>,
+}
+
+/// What `_SUCCESS` holds: nothing, unless the parts have digests.
+fn success_marker(parts: &[Part]) -> Vec<u8> {
+    let digests = parts.iter().enumerate().filter_map(|(number, part)| Some((part.name(number), part.digest?)));
+    let digests = PartDigests::from_iter(digests);
+    if digests.is_empty() { Vec::new() } else { serde_json::to_vec(&digests).expect("digests are plain data") }
 }
 
 impl Part {
@@ -134,6 +146,7 @@ impl Output {
 
     /// Starts a file, whose name will end in `extension`.
     pub fn create_part(&self, extension: &'static str) -> Result<PartFile, Failure> {
+        let digest = self.part_bytes_max.map(|_| PartDigest::default());
         if let Some(output) = self.in_store()? {
             let name = format!("draft-{:032x}", rand::random::<u128>());
             let upload = Box::new(output.staging.join(&name)?.upload());
@@ -142,6 +155,7 @@ impl Output {
                 output: self.clone(),
                 extension,
                 written_bytes: 0,
+                digest,
             });
         }
         self.check_place()?;
@@ -150,7 +164,7 @@ impl Output {
         let file =
             tempfile::Builder::new().prefix("draft-").rand_bytes(16).make_in(&self.staging, |it| File::create_new(it));
         let file = BufWriter::with_capacity(BUFFER_BYTES, file.map_err(|error| self.failure(&error))?);
-        Ok(PartFile { sink: Sink::File(file), output: self.clone(), extension, written_bytes: 0 })
+        Ok(PartFile { sink: Sink::File(file), output: self.clone(), extension, written_bytes: 0, digest })
     }
 
     /// Builds the folder that will be the target if `epoch` ends the job. The parts are numbered in the order given.
@@ -168,7 +182,8 @@ impl Output {
                 // Link and do not move: the next coordinator needs the file if this one never commits.
                 link_or_copy(&self.staging.join(&part.draft), &folder.join(part.name(number)))?;
             }
-            File::create_new(folder.join(SUCCESS))?.sync_all()?;
+            let mut marker = File::create_new(folder.join(SUCCESS))?;
+            marker.write_all(&success_marker(parts)).and_then(|()| marker.sync_all())?;
             sync_folder(&folder).and_then(|()| sync_folder(&self.staging))
         };
         build().map_err(|error| self.failure(&error))
@@ -290,13 +305,14 @@ impl Output {
 impl PartFile {
     /// Makes the file durable.
     pub fn finish(self) -> Result<Part, Failure> {
-        let PartFile { sink, output, extension, .. } = self;
+        let PartFile { sink, output, extension, digest, .. } = self;
+        let (extension, digest) = (extension.to_owned(), digest.map(|digest| digest.total()));
         let file = match sink {
             Sink::File(file) => file,
             Sink::Object { name, upload } => {
                 upload.finish()?;
                 output.in_store()?.map_or(Ok(()), ObjectOutput::check_open)?;
-                return Ok(Part { draft: name, extension: extension.to_owned() });
+                return Ok(Part { draft: name, extension, digest });
             }
         };
         let keep = || {
@@ -306,7 +322,7 @@ impl PartFile {
             sync_folder(&output.staging)?;
             Ok(path.file_name().unwrap_or_default().to_string_lossy().into_owned())
         };
-        Ok(Part { draft: keep().map_err(|error| output.failure(&error))?, extension: extension.to_owned() })
+        Ok(Part { draft: keep().map_err(|error| output.failure(&error))?, extension, digest })
     }
 }
 
@@ -321,7 +337,10 @@ impl Write for PartFile {
             Sink::File(file) => file.write(bytes),
             Sink::Object { upload, .. } => upload.write(bytes),
         };
-        written.inspect(|&count| self.written_bytes += count as u64)
+        written.inspect(|&count| {
+            self.written_bytes += count as u64;
+            self.digest.iter_mut().for_each(|digest| digest.add(&bytes[..count]));
+        })
     }
 
     fn flush(&mut self) -> io::Result<()> {

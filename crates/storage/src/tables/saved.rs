@@ -15,6 +15,7 @@ use super::indexing::{indexing_threads, thread_pool};
 use super::inspection::{BlockSizes, in_parallel};
 use super::names::natural_order;
 use super::{Format, Table, build};
+use crate::part_digest::{PartDigest, PartDigests};
 use crate::shared::SharedStore;
 
 /// Every node holds a table's checksums, so a table that would have more pages than this gets larger ones.
@@ -28,12 +29,14 @@ const PIECE_BYTES: u64 = 2 << 20;
 
 impl FileList {
     /// Reads the files at `key` in the `store`, to take their checksums. They are those of the `former` index, if the table
-    /// has one, and else all that are there. Blocks the calling thread.
+    /// has one, and else all that are there. If a job wrote them, they must match the digests in its `success_marker`.
+    /// Blocks the calling thread.
     pub fn seal(
         store: &SharedStore,
         key: String,
         reading: TableDefinition,
         former: Option<&Table>,
+        success_marker: &[u8],
     ) -> Result<FileList, Failure> {
         let path = store.location_of(&key);
         let (definition, first_folder, entries) = match former.map(|former| &former.index.layout) {
@@ -49,16 +52,29 @@ impl FileList {
         let seal_file = |entry: &FileEntry| {
             let FileEntry { size_bytes, fingerprint, .. } = *entry;
             let starts = Vec::from_iter((0..size_bytes).step_by(PIECE_BYTES as usize));
-            let hashes = in_parallel(&starts, |&start| {
+            let pieces = in_parallel(&starts, |&start| {
                 let file = folder.open(entry)?;
                 let piece = file.read(start, PIECE_BYTES.min(size_bytes - start) as usize);
-                Ok(Vec::from_iter(piece.map_err(|error| file.failure(error))?.chunks(page_bytes as usize).map(xxh3_64)))
+                let piece = piece.map_err(|error| file.failure(error))?;
+                Ok((
+                    Vec::from_iter(piece.chunks(page_bytes as usize).map(xxh3_64)),
+                    PartDigest::of_piece(start, &piece),
+                ))
             })?;
+            let (hashes, shares): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
+            let digest = shares.into_iter().fold(0, u64::wrapping_add);
             let listed = ListedFile { size_bytes, fingerprint, page_bytes, page_hashes: hashes.concat() };
-            Ok((entry.path.clone(), Arc::new(listed)))
+            Ok(((entry.path.clone(), Arc::new(listed)), (entry.path.clone(), digest)))
         };
         let threads = thread_pool(SEALING_THREADS.min(1 + (table_bytes / PIECE_BYTES) as usize))?;
-        let files = threads.install(|| in_parallel(&entries, seal_file))?.into_iter().collect();
+        let (files, digests): (_, PartDigests) =
+            threads.install(|| in_parallel(&entries, seal_file))?.into_iter().unzip();
+        if !success_marker.is_empty() && serde_json::from_slice(success_marker).ok() != Some(digests) {
+            return Err(Failure::Permanent(format!(
+                "the files in {} fail the checksums that they were written with: check the store's disks, and save the table again",
+                store.location_of(&key)
+            )));
+        }
         Ok(FileList { key, definition, first_folder, files })
     }
 
