@@ -1,6 +1,6 @@
 # One node's wrong clock makes Kafka delete a sink's windows, or refuse them
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -13,4 +13,6 @@ timestamp", and the sink stayed there.
 **Cause.** `commit` in `storage/src/streams/log/kafka_writer.rs` gives a message no timestamp, so it gets the node's own date, and not the
 cluster's. Only streams' own topics were given the broker's timestamps.
 
-**Tried.** Nothing yet.
+**Fix.** Messages have the cluster's time.
+
+**Cost.** A node that cannot check its clock sends nothing to a topic, and passes the sink on.

@@ -1,6 +1,6 @@
 # A sink stalls for ever on a topic whose `max.message.bytes` is below 512 KiB
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of outside formats
@@ -8,6 +8,8 @@
 
 **How it showed.** With a limit of 100,000, a window of 3,000 short rows was never delivered.
 
-**Cause.** Parts and batches are sized for the default limit. (By reading.)
+**Cause.** Parts and batches are sized for the default limit.
 
-**Tried.** Nothing yet.
+**Fix.** A sink reads the topic's limit when it opens, and keeps its parts and batches to half of that.
+
+**Cost.** It needs `DESCRIBE_CONFIGS` for this, and otherwise assumes the default.

@@ -1,6 +1,6 @@
 # A sink sends nothing for as long as its node alone cannot reach Kafka
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -12,4 +12,7 @@ reached the topic. Its status told the operator to check the brokers, which were
 **Cause.** `node_of` in `node/src/sinks/mod.rs` places a sink by membership alone. Unlike a sequencer, it has no standby. By reading, a
 webhook's sink is the same.
 
-**Tried.** Nothing yet.
+**Fix.** A node that has failed for 4 s names the next of three in the sink's cursor, and that one takes over. This holds for webhooks too.
+A standby that simply joined in would lose its writes of the cursor to the first node's errors.
+
+**Cost.** Two more nodes read each sink's cursor every 2 s.

@@ -1,6 +1,6 @@
 # A topic whose Avro schema is a union of records has all its messages rejected
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of outside formats
@@ -8,6 +8,8 @@
 
 **How it showed.** Each was rejected with "its Avro schema cannot be used".
 
-**Cause.** The decoder wants a record at the top. (By reading.)
+**Cause.** The decoder wants a record at the top.
 
-**Tried.** Nothing yet.
+**Fix.** A union is decoded as the only field of a record, which has the same bytes. Chunks from before format 6 replay as they were decided.
+
+**Cost.** None.

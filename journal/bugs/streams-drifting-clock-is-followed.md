@@ -1,6 +1,6 @@
 # Both nodes of a pair follow one clock that loses time, however far it drifts
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -13,4 +13,6 @@
 then replaces. So any slower drift confirms itself for ever, and the store is never asked. By reading, a node that is alone follows its own
 drift in either direction.
 
-**Tried.** Nothing yet.
+**Fix.** The last estimate has no vote, so the store breaks every tie. [The decision](../685-clocks-that-cannot-lose-a-record.md) has the rule.
+
+**Cost.** A node without a majority writes an empty object every 10 s. A cluster's only node still follows its own clock.

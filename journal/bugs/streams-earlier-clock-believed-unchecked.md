@@ -1,6 +1,6 @@
 # A node of a pair believes its own slow clock, if the store does not tell it the time
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -13,4 +13,6 @@ refused its requests. It acknowledged five batches, and all were `future`. At te
 arrival makes records `future`. [An earlier fix](streams-lone-clock-believed.md) noted this branch, by reading. By reading, a slow store
 does the same, also with three nodes of which one is silent.
 
-**Tried.** Nothing yet.
+**Fix.** Of clocks that disagree, the earliest bounds the watermark, and the latest decides what is `future`. A batch has both times. [The decision](../685-clocks-that-cannot-lose-a-record.md) has the rule.
+
+**Cost.** While the clocks are split and one is fast, a misdated record may count in its own, later, window.

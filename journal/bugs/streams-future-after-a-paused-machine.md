@@ -1,6 +1,6 @@
 # After a virtual machine is paused with its clocks, good records are called `future` for up to 10 s
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -13,4 +13,6 @@ acknowledged the next five batches, and all were `future`. The same stop with ru
 that](streams-future-after-suspend.md). Neither happens here, though the node could tell from its lost lease, and a sequencer from a head
 that is ahead of its clock. By reading, keys that it sequences after a pause of over 65 minutes expire at once.
 
-**Tried.** Nothing yet.
+**Fix.** A record is `future` only by a vote that began after it arrived, so the pause need not be noticed. A sequencer that finds a head ahead of its clock also asks again. [The decision](../685-clocks-that-cannot-lose-a-record.md) has the rule.
+
+**Cost.** A batch with a `future` record waits for a round trip to the peers, and gets 503 if neither most of them nor the store answer.

@@ -1,6 +1,6 @@
 # A load's last record before a pause, if it is up to 5 s and the lateness too far ahead, makes up to 5 s of the load late
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a review of a fix
@@ -11,5 +11,6 @@
 
 **Cause.** A pause believes a step of the lateness plus 5 s.
 
-**Tried.** Without those 5 s, a load that ends with one record 6 s on never closes its last window, and the control of `test_a_sink_keeps_within_its_topics_limit` does just that.
-The two send the same bytes until the pause ends, so one must give way. The reviewer advises dropping the 5 s, and closing that test's windows with three records.
+**Fix.** The 5 s are allowed only after records that share their times, and so show no pace, and only to a step that most of a batch has taken. [That case](streams-lone-record-after-equal-times.md) stays open.
+
+**Cost.** A finished load whose last record is out of step keeps its last window open for longer.

@@ -1,6 +1,6 @@
 # A batch that takes over 5 s to reach its Kafka broker gets 503 at every try
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the reviewer who attacked [another fix](streams-slow-kafka-fetch.md)
@@ -11,8 +11,6 @@ Nothing that was acknowledged is lost.
 
 **Cause.** An append has 5 s whatever its size, and then the client is replaced, in case it is asking a former leader.
 
-**Tried.** No fix yet. The time could grow with the batch, or with each failure, as [a fetch's does](streams-slow-kafka-fetch.md). But the same limit
-ends the wait for a dead broker, and all of a node's partitions share one producer, so that needs the fault tests to be run again. Smaller batches get through.
+**Fix.** A message of over 256 KiB goes through a second producer, and gets time by its size, for as long as its partition takes an empty message each second. So a dead broker is noticed a second later than before.
 
-**Attacked.** Its expected failure was run, and is the 503 described. It is certain: the random bytes need at least 14 s
-on that link, and an append is abandoned after 10 s at most.
+**Cost.** A second connection to each broker. A link of under 64 KiB/s is still too slow.

@@ -1,6 +1,6 @@
 # A healthy stream stops if compaction left no record of its last chunk, and was then turned off
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the developer who fixed [the wider case](streams-once-compacted-topic-stops.md)
@@ -11,6 +11,7 @@
 
 **Cause.** Only a record that survives in the last chunk's range shows that the topic was compacted.
 
-**Tried.** The comparison with the table was built, and settles every range that has a survivor. It does not excuse an empty one: a topic that was
-cut short and grew again may have only an aborted transaction at those offsets, and new records before them, which would be skipped in silence.
-Searching earlier chunks for a survivor was not built. That search has no bound, and a standby replaces a sequencer that stores nothing for some seconds.
+**Fix.** A range with no message at all, not even an aborted one, is excused if the last message before it is in a chunk that the table vouches for, or if there is none.
+The search goes back by doubling steps over offsets that are empty, and so reads little.
+
+**Cost.** The stream still stops if that message's decision is older than `--history`. No test has such an earlier message.

@@ -1,6 +1,6 @@
 # One node that is started without `--kafka` ends the cluster's continuous queries
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -13,4 +13,6 @@ with "start its nodes with --kafka". That node also answered batches, and querie
 By reading, such a node also leaves pins behind (`continuous::release`), stalls the topics' sinks that fall to it, and as the first member purges no stream.
 Giving a cluster its Kafka one node at a time passes through this state.
 
-**Tried.** Nothing yet.
+**Fix.** A member's entry has its brokers, and a node with no logs takes another's, at its start or when that one joins. Until then its failures to open a stream are transient.
+
+**Cost.** A node that also lacks the credentials is like one that is cut off from Kafka. One that would have to use plain text without leave refuses to start.

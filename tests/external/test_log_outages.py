@@ -19,7 +19,6 @@ from confluent_kafka.admin import NewTopic
 from faults.chaos import sandbox
 from support import streams
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.kafka import Kafka, running_kafka
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -195,7 +194,6 @@ def behind_a_slow_link(folder: Path, rate: str) -> None:
         assert within(30, lambda: tabled(api) == 17), status(api)["partitions"]
 
 
-@known_bug("streams-slow-kafka-append", raises=pytest.fail.Exception, match="MessageTimedOut")
 def test_a_large_batch_is_written_to_kafka_over_a_slow_link(tmp_path):
     run_in_sandbox(before_a_slow_link, tmp_path, "5mbit")
 

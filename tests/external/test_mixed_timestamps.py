@@ -6,7 +6,6 @@ import time
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from support import scans
-from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.machines import Nodes
 from support.refusable import trigger
@@ -14,7 +13,6 @@ from support.streams import scan
 
 
 @trigger("once-the-brokers")
-@known_bug("streams-history-survey-stops-early", match="150000 == 0")
 def test_a_history_is_surveyed_past_a_brokers_timestamp(tmp_path, triggered):
     """The topic's first message has the broker's timestamp. Then the topic takes producers', and one is an
     hour fast."""

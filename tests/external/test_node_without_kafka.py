@@ -5,13 +5,10 @@ import time
 import pytest
 
 from support import streams
-from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.kafka import running_kafka
 from support.machines import Nodes
 from support.scans import PER_SECOND, create, deliver, windows, within
-
-BUG = known_bug("windows-node-without-kafka-ends-queries", match="start its nodes with --kafka")
 
 
 @pytest.fixture(scope="module")
@@ -20,7 +17,7 @@ def kafka(tmp_path_factory):
         yield kafka
 
 
-@pytest.mark.parametrize("case", [pytest.param("without", marks=BUG), "control"])
+@pytest.mark.parametrize("case", ["without", "control"])
 def test_a_continuous_query_outlives_the_start_of_a_node_that_has_no_kafka(kafka, tmp_path, case):
     """`deploy/node.toml` has no `kafka`. Such a node may refuse to start, or take no part in streams."""
     with (

@@ -8,15 +8,12 @@ import pytest
 
 from faults.chaos.rigs import EXCHANGE_PORT, FAKETIME
 from faults.chaos.sandbox import CLIENTS_ADDRESS, Network, sever
-from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.kafka import read_topic, running_kafka
 from support.machines import Nodes, run_in_sandbox, wrong_clock
 from support.processes import wait_until
 from support.scans import PER_SECOND, create, deliver, windows, within
 from support.streams import scan
-
-WRONG_CLOCK = "sinks-messages-have-their-nodes-date"
 
 
 @pytest.fixture(scope="module")
@@ -30,8 +27,8 @@ def kafka(tmp_path_factory):
 @pytest.mark.parametrize(
     "offset_s",
     [
-        pytest.param(2 * 3600, marks=known_bug(WRONG_CLOCK, match="Invalid timestamp"), id="two hours fast"),
-        pytest.param(-8 * 86400, marks=known_bug(WRONG_CLOCK, match="has gone from the topic"), id="eight days slow"),
+        pytest.param(2 * 3600, id="two hours fast"),
+        pytest.param(-8 * 86400, id="eight days slow"),
         pytest.param(-600, id="control"),
     ],
 )
@@ -64,9 +61,7 @@ def test_a_topic_gets_its_windows_though_the_sinks_node_has_a_wrong_clock(tmp_pa
 @pytest.mark.parametrize(
     "cut_off",
     [
-        pytest.param(
-            "its node", marks=known_bug("sinks-stay-on-a-cut-off-node", pytest.fail.Exception, "sent nothing")
-        ),
+        "its node",
         pytest.param("another", id="control"),
     ],
 )

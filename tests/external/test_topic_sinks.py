@@ -9,7 +9,6 @@ from confluent_kafka.admin import AdminClient
 
 from support import scans
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.kafka import read_topic, running_kafka
 from support.live_stream import SECONDS, record, send, stream
@@ -122,7 +121,6 @@ def test_a_large_window_is_several_messages_and_a_missing_topic_is_refused(tmp_p
 
 
 @trigger("offset-forgotten")
-@known_bug("sinks-forgotten-offset-repeats-a-window", match=r"the topic has \[1, 2, 3, 4, (\d+, )*1, 2")
 def test_no_window_is_committed_twice_though_kafka_forgets_the_offset(tmp_path, kafka, triggered):
     """The cursor is put back as by a crash after a commit. Deleting the group stands for a week's wait."""
     topic = f"forgotten-{triggered}"

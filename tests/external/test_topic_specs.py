@@ -8,7 +8,7 @@ import fastavro
 import pytest
 
 from external.test_real_messages import fill, framed, running_services
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.cluster import running_cluster
 from support.files import FIRSTLIGHT, SMALL
 from support.kafka import read_topic, running_kafka
@@ -96,7 +96,6 @@ def test_an_avro_time_is_never_stored_as_an_error_message(cluster, kafka, regist
 
 
 @pytest.mark.parametrize("is_union", [control(False), True])
-@known_bug("streams-avro-union-is-rejected", match=r"assert \(\[\], \['its Av")
 def test_a_topic_may_have_a_union_of_records_as_its_schema(cluster, kafka, registry, is_union):
     schema = [scan_schema(), scan_schema("long", "Pickup")] if is_union else scan_schema()
     name = avro_stream(cluster, kafka, [message(registry, schema, id) for id in range(3)])
@@ -105,7 +104,6 @@ def test_a_topic_may_have_a_union_of_records_as_its_schema(cluster, kafka, regis
 
 @pytest.mark.parametrize("limit", [control(1_000_000), 100_000])
 @pytest.mark.parametrize(("windows", "groups"), [(1, 3000), (60, 60)], ids=["one window", "a backlog"])
-@known_bug("sinks-small-message-limit-stalls", match="Message size too large")
 def test_a_sink_keeps_within_its_topics_limit(cluster, kafka, limit, windows, groups):
     """No row has 100 bytes. In the backlog, no window has 10,000."""
     topic = f"out{uuid.uuid4().hex[:8]}"

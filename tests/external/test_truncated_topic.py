@@ -10,7 +10,6 @@ import pytest
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, OffsetSpec
 
-from support.bugs import known_bug
 from support.kafka import PROPERTIES, Kafka, running_kafka
 from support.machines import Nodes
 from support.processes import wait_until
@@ -127,7 +126,6 @@ def test_a_stream_on_a_compacted_topic_goes_on_while_a_file_of_its_table_is_miss
     assert within(20, lambda: sum(status(api)["records"].values()) > 100)
 
 
-@known_bug("streams-wholly-compacted-chunk-stops", raises=AssertionError, match="True = stops_before")
 def test_a_topic_whose_last_chunk_was_all_compacted_away_does_not_stop_its_stream(read_topic):
     kafka, nodes, _, segment = read_topic
     nodes.stop("a")

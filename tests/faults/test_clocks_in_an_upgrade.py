@@ -7,15 +7,12 @@ import pytest
 
 from support import streams
 from support.binary import another_build
-from support.bugs import known_bug
 from support.machines import Nodes, wrong_clock
 from support.processes import wait_until
 from support.scans import answer, create, deliver, tabled
 
-BUG = known_bug("streams-clocks-vote-within-a-build", match="'_timing': 'future'")
 
-
-@pytest.mark.parametrize("case", [pytest.param("upgraded", marks=BUG), "control"])
+@pytest.mark.parametrize("case", ["upgraded", "control"])
 def test_two_slow_clocks_of_five_change_nothing_when_their_nodes_are_upgraded_first(tmp_path, case):
     with Nodes(tmp_path) as nodes:
         api, _, _ = map(nodes.start, "abc")

@@ -238,7 +238,6 @@ def test_no_node_starts_on_stores_that_a_log_is_ahead_of(cluster, tmp_path, case
 
 
 @pytest.mark.parametrize("case", ["control", "followed", "refused"])
-@known_bug("streams-idle-submit-leaves-a-pin", raises=pytest.fail.Exception, match="is still there")
 def test_a_submit_that_starts_no_job_keeps_no_record(cluster, case):
     create(cluster.api, "1s", partitions=1, idle="1s", retention="5s")
     job = cluster.api.submit(PER_SECOND, name="busy", since="start")

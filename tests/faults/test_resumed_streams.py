@@ -7,7 +7,6 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.live_stream import restart_every_node
 from support.machines import SMALL, away, flip_a_bit
@@ -141,7 +140,6 @@ def test_batches_that_were_salvaged_count_in_windows_and_are_known_by_their_keys
 
 
 @pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
-@known_bug("streams-resend-of-a-lost-batch-is-dropped", match=r"assert \[2\] == \[1, 2\]")
 def test_a_decided_batch_that_was_lost_counts_when_it_is_sent_again(tmp_path, is_lost):
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
         api, now = cluster.api, int(time.time())

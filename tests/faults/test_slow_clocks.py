@@ -10,7 +10,6 @@ import pytest
 
 from support import s3
 from support.api import Api, RefusedError
-from support.bugs import known_bug
 from support.machines import Nodes, settable_clock, wrong_clock
 from support.processes import freeze, wait_until
 from support.scans import answer, create, deliver, tabled, within
@@ -29,7 +28,7 @@ def assert_all_are_on_time(api: Api, records: int) -> None:
 @pytest.mark.parametrize(
     "right_clocks",
     [
-        pytest.param("a", marks=known_bug("streams-drifting-clock-is-followed", match="are future"), id="two nodes"),
+        pytest.param("a", id="two nodes"),
         pytest.param("ab", id="control"),
     ],
 )
@@ -54,7 +53,7 @@ def test_one_clock_that_loses_time_makes_no_record_future(tmp_path, right_clocks
 @pytest.mark.parametrize(
     "clocks_stop",
     [
-        pytest.param(True, marks=known_bug("streams-future-after-a-paused-machine", match="are future"), id="paused"),
+        pytest.param(True, id="paused"),
         pytest.param(False, id="control"),
     ],
 )
@@ -78,7 +77,7 @@ def test_a_machine_that_was_paused_with_its_clocks_makes_no_record_future(tmp_pa
 @pytest.mark.parametrize(
     "sharing",
     [
-        pytest.param(3, marks=known_bug("streams-one-clock-votes-for-each-node", match="are future"), id="three"),
+        pytest.param(3, id="three"),
         pytest.param(2, id="control"),
     ],
 )
@@ -98,7 +97,7 @@ def test_one_slow_clock_that_a_minority_of_nodes_share_makes_no_record_future(tm
 @pytest.mark.parametrize(
     "offset_s",
     [
-        pytest.param(-3600, marks=known_bug("streams-earlier-clock-believed-unchecked", match="are future")),
+        -3600,
         pytest.param(-600, id="control"),
     ],
 )

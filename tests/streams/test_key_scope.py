@@ -9,14 +9,13 @@ from urllib.parse import urlsplit
 import pytest
 
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.live_stream import record, stream
+from support.processes import wait_until
 from support.refusable import SMALL, answer, trigger
-from support.streams import post
+from support.streams import post, reply_status
 
 
 @trigger("another-user")
-@known_bug("streams-two-users-share-a-key", match=r"\[\(1,\)\] == \[\(2,")
 def test_two_users_batches_with_one_key_are_not_both_acknowledged_and_counted_once(tmp_path, triggered):
     """In the control the second is a true resend, by the same user with another token."""
     with stream(tmp_path, cluster_options=SMALL) as cluster:
@@ -31,6 +30,22 @@ def test_two_users_batches_with_one_key_are_not_both_acknowledged_and_counted_on
                     raise
         time.sleep(6)
         assert answer(cluster, "SELECT count(*) FROM s") == [(len(acknowledged),)]
+
+
+def test_each_user_has_keys_of_their_own_across_a_restart(tmp_path):
+    with stream(tmp_path, "1h", SMALL, partitions=1) as cluster:
+        users, now = [{"user": user, "role": "ingest"} for user in ("york", "hull")], int(time.time())
+        tokens = [cluster.api.json("POST", "/v1/tokens", user)["token"] for user in users]
+        for _ in range(2):
+            for number, token in enumerate(tokens):
+                api = replace(cluster.api, token=token)
+                assert reply_status(api, "s", [record(now, number)], "shared") == 200
+                assert reply_status(api, "s", [record(now, 1 - number)], "shared") == 409
+            cluster.down()
+            cluster.up()
+        assert reply_status(cluster.api, "s", [record(now, 2)], "last") == 200
+        wait_until(lambda: answer(cluster, "SELECT id FROM s WHERE id = 2"), "the table has the last record")
+        assert answer(cluster, "SELECT id FROM s ORDER BY id") == [(0,), (1,), (2,)]
 
 
 async def send_many(api, batches: int) -> None:
@@ -57,7 +72,6 @@ async def send_many(api, batches: int) -> None:
 
 
 @pytest.mark.parametrize("between", [2000, 505_000], ids=["control", "half_a_million"])
-@known_bug("streams-key-is-forgotten-early", match=r"\[\(2,\)\] == \[\(1,")
 def test_a_resend_before_its_expiry_never_counts_twice(tmp_path, between):
     with stream(tmp_path, partitions=1, cluster_options=SMALL | {"memory": "2GiB"}) as cluster:
         with cluster.api.open("GET", "/v1/streams/s/columns") as reply:

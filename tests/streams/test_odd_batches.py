@@ -65,8 +65,22 @@ def test_one_misdated_record_before_a_pause_does_not_make_a_load_late(tmp_path, 
         assert streams.wait_for_records(cluster, "s", 2001)["late"] == 0
 
 
+@pytest.mark.parametrize("digits", [0, 2], ids=["whole_seconds", "control"])
+@known_bug("streams-lone-record-after-equal-times", match=r"assert [1-9]\d* == 0")
+def test_a_lone_record_a_few_seconds_ahead_makes_none_of_a_load_late(tmp_path, digits):
+    began = int(time.time()) - 86400
+    load = [record(began + round(id / 100, digits), id) for id in range(2000)]
+    with stream(tmp_path, "1s", partitions=1) as cluster:
+        for first in range(0, 1000, 100):
+            send(cluster, *load[first : first + 100])
+        send(cluster, record(began + (15.999 if digits else 16), -1))
+        streams.wait_for_records(cluster, "s", 1001)
+        eventually(lambda: streams.watermark_s(cluster.api, "s") > began + 14, 10 if digits else 120)
+        send(cluster, *load[1000:])
+        assert streams.wait_for_records(cluster, "s", 2001)["late"] == 0
+
+
 @pytest.mark.parametrize("case", ["followed_by_name", "refused", "control"])
-@known_bug("streams-idle-submit-leaves-a-pin", match="records outlive a retention")
 def test_a_submit_that_starts_no_job_does_not_stop_the_retention(tmp_path, case):
     sql = f"SELECT count(*) AS n FROM {SECONDS}"
     with stream(tmp_path, retention="5s") as cluster:
@@ -112,7 +126,6 @@ def test_different_rejected_lines_can_be_told_apart(tmp_path, encoding):
 
 
 @pytest.mark.parametrize("ahead_s", [6, 0], ids=["six_seconds", "control"])
-@known_bug("streams-record-a-few-seconds-ahead", match=r"assert (49|50)\d == 0")
 def test_a_record_a_few_seconds_ahead_makes_none_of_a_load_late(tmp_path, ahead_s):
     began = int(time.time()) - 86400
     load = [record(began + id / 100, id) for id in range(2000)]

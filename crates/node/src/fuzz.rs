@@ -78,7 +78,7 @@ async fn ingested_records() {
     let stream = new_stream(folder.path()).await;
     let nested = format!(r#"{{"at": "2027-01-04", "to": {}1{}}}"#, "[".repeat(20_000), "]".repeat(20_000));
     let accepts = |lines: Vec<u8>| {
-        let batch = stream.parse(b"key", 0, &lines).unwrap();
+        let batch = stream.parse(Some(crate::api::BatchKey::new("ann", b"key")), 0, &lines).unwrap();
         sequence(&stream, &batch.message).unwrap();
         batch.reply.rejected.is_empty()
     };
@@ -90,7 +90,9 @@ async fn ingested_records() {
 async fn logged_batches() {
     let folder = tempfile::tempdir().unwrap();
     let stream = new_stream(folder.path()).await;
-    let batch = stream.parse(b"key", 0, format!("{RECORDS}\n").repeat(20).as_bytes()).unwrap();
+    let batch = stream
+        .parse(Some(crate::api::BatchKey::new("ann", b"key")), 0, format!("{RECORDS}\n").repeat(20).as_bytes())
+        .unwrap();
     assert_eq!(batch.reply.accepted, 40);
     fuzz(50_000, vec![batch.message.into()], |payload| sequence(&stream, &payload).is_ok());
 }

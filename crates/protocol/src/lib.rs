@@ -45,6 +45,7 @@
 //!
 //! The rest of the coordinator and the worker decides how soon an answer comes, and not what is in it.
 
+mod clock_vote;
 mod coordinator;
 mod follower;
 mod health;
@@ -61,6 +62,7 @@ mod takeover;
 mod window_progress;
 mod worker;
 
+pub use clock_vote::{CLOCK_TOLERANCE, ClockBounds, ClockVote};
 pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict, is_small_level, lanes_cached_by};
 pub use follower::{Failover, Floor, Reconnect};
 pub use health::peers::is_large_cluster;

@@ -69,7 +69,7 @@ impl World {
             (3, _) => self.salvage = None,
             (4, _) => self.resume(),
             (5..9, Some(offset)) => self.log.push((self.log[offset].0, true)),
-            (..17, _) => self.log.push((BatchId { key: self.log.len() as u128 + 1, body: 0 }, true)),
+            (..17, _) => self.log.push((BatchId { key: self.log.len() as u128 + 1, body: 0, user: 1 }, true)),
             (17..22, _) => self.sequence(),
             _ => self.write_table(),
         }

@@ -39,6 +39,9 @@ pub struct StreamEntry {
     /// A partition's offsets from an earlier revision than this are those of a topic that has been deleted.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub topic_replaced: Revision,
+    /// In a tombstone, tells a drop from a creation that may be under way.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub was_named: bool,
 }
 
 /// Where a stream begins to read one partition.
@@ -80,6 +83,7 @@ impl StreamEntry {
             starts: Vec::new(),
             resumed: 0,
             topic_replaced: 0,
+            was_named: false,
         }
     }
 

@@ -8,6 +8,7 @@
 
 mod definition;
 mod entry;
+mod keys;
 mod message;
 pub mod parts;
 mod pins;
@@ -26,6 +27,7 @@ use utoipa::ToSchema;
 
 pub use self::definition::{Alteration, EpochUnit, MessageFormat, StreamDefinition, TopicStart, parse_retention};
 pub use self::entry::{PartitionStart, StreamEntry};
+pub use self::keys::{BatchId, KeySet, LostKeys};
 pub use self::message::{Decoding, Fingerprint};
 pub use self::pins::{PartitionPin, Pins};
 pub use self::status::{Ingested, PartitionStatus, Rejection, Resumed, StreamStatus};
@@ -260,20 +262,6 @@ impl Rules {
     }
 }
 
-/// Tells a batch that is sent again from another batch under the same idempotency key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchId {
-    /// The digest of its idempotency key.
-    pub key: u128,
-    /// The digest of its body.
-    pub body: u64,
-}
-
-impl BatchId {
-    /// Marks a *notice*: a batch with no lines, by which a node says that a sender is held up, and so is not silent.
-    pub const NOTICE: BatchId = BatchId { key: 0, body: 0 };
-}
-
 /// How long a batch may take to reach the log before it is overdue.
 pub const APPEND_DELAY_MAX: Micros = 5 * 60 * 1_000_000;
 
@@ -309,7 +297,7 @@ pub struct Decision {
     pub to: Position,
     /// The least and the greatest event time of its records that are on time, if it has any.
     pub times: Option<(Micros, Micros)>,
-    /// The cluster's time when it was decided. No message in it is taken to have arrived later.
+    /// The cluster's time when it was decided. It bounds the watermark, and the arrival of an existing topic's messages.
     pub clock: Micros,
     /// The offsets of the messages that are left out, because their keys had been seen.
     pub duplicates: Vec<u64>,
@@ -332,6 +320,9 @@ pub struct Decision {
     /// The rules by which its messages are decoded.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub decoding: Decoding,
+    /// The keys of earlier decisions that its `loss` frees.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub lost_keys: LostKeys,
 }
 
 impl Decision {
@@ -352,7 +343,13 @@ impl Decision {
             loss,
             duplicate_batches,
             decoding,
+            lost_keys: LostKeys::default(),
         }
+    }
+
+    /// Those of its `keys` whose batches were not `lost`.
+    pub fn keys_without(&self, lost: &LostKeys) -> impl Iterator<Item = BatchId> {
+        (0..).zip(&self.keys).filter(|&(index, _)| !lost.contains(self.from.seq, index)).map(|(_, &batch)| batch)
     }
 
     /// What became of `batch`, which was appended at `offset`. `None` if the sequencer read another message there, so
@@ -483,7 +480,7 @@ impl Head {
             self.unbroken_from = decision.to.seq;
         }
         (self.halted, self.topic_history, self.last_message) = (None, None, None);
-        self.resumption = Some(Decision { keys: Vec::new(), ..decision.clone() });
+        self.resumption = Some(Decision { keys: Vec::new(), lost_keys: LostKeys::default(), ..decision.clone() });
         self.record(decision);
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a floor is raised only as far as the pins allow, and a new job pins nothing below it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,9 @@ pub struct Pins {
     /// The holders that a fault has ended, and how much longer each one's pin waits for a job of the same name.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub orphans: BTreeMap<JobId, Duration>,
+    /// By holder, the submits that have started it or still may. A pin that no submit made has no entry.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub submits: BTreeMap<JobId, BTreeSet<u64>>,
 }
 
 impl Pins {
@@ -61,6 +64,20 @@ impl Pins {
         self.held.entry(holder).or_insert(floors).clone()
     }
 
+    /// Notes a `submit` that is about to pin for `holder`. Submits with one idempotency key have the same holder.
+    pub fn note_submit(&mut self, holder: JobId, submit: u64) {
+        if !self.held.contains_key(&holder) || self.submits.contains_key(&holder) {
+            self.submits.entry(holder).or_default().insert(submit);
+        }
+    }
+
+    /// A `submit` has started no job. Removes `holder`'s pin, unless something else needs it.
+    pub fn withdraw(&mut self, holder: JobId, submit: u64) {
+        if self.submits.get_mut(&holder).is_some_and(|submits| submits.remove(&submit) && submits.is_empty()) {
+            self.remove(holder);
+        }
+    }
+
     /// Moves `holder`'s pin up to `seqs`. A deposed coordinator neither moves it back, nor pins again for a job that has ended.
     pub fn advance(&mut self, holder: JobId, seqs: &[u64]) {
         for (held, &seq) in self.held.get_mut(&holder).into_iter().flatten().zip(seqs) {
@@ -73,6 +90,7 @@ impl Pins {
         self.held.remove(&holder);
         self.names.remove(&holder);
         self.orphans.remove(&holder);
+        self.submits.remove(&holder);
     }
 
     /// Keeps the pin of a `holder` that has ended, for its successor.
@@ -128,6 +146,20 @@ impl Pins {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_submit_withdraws_no_pin_that_another_submit_or_an_earlier_job_needs() {
+        let mut pins = Pins::default();
+        pins.hold_all(JobId(1));
+        for (job, submit) in [(1, 10), (2, 20), (2, 21), (3, 30)] {
+            pins.note_submit(JobId(job), submit);
+            pins.hold_all(JobId(job));
+        }
+        for (job, submit) in [(1, 10), (2, 20), (2, 20), (3, 30)] {
+            pins.withdraw(JobId(job), submit);
+        }
+        assert_eq!(Vec::from_iter(pins.held.into_keys()), [JobId(1), JobId(2)]);
+    }
 
     #[test]
     fn a_recovered_pin_holds_until_a_job_of_its_name_runs_or_its_wait_is_over() {

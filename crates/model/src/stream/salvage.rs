@@ -2,10 +2,10 @@
 //!
 //! Invariant: a batch that the sequencer left out, or would have, is left out here too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{BatchId, Decision, Position};
+use super::{BatchId, Decision, KeySet, LostKeys, Position};
 
 /// A head holds this many of the salvaged batches' keys, which are the latest.
 const KEYS_MAX: usize = 4096;
@@ -15,9 +15,9 @@ pub struct SalvageFilter {
     /// The offsets that known decisions cover, and those of them that were left out as duplicates.
     decided: Vec<Range<u64>>,
     duplicates: BTreeMap<u64, Option<BatchId>>,
-    keys: BTreeSet<u128>,
-    /// By key, how many batches were decided and have yet to reach the table. A key that has expired may be used again.
-    untabled: BTreeMap<u128, usize>,
+    keys: KeySet,
+    /// By key and user, how many batches were decided and have yet to reach the table. A key that has expired may be used again.
+    untabled: BTreeMap<(u128, u32), usize>,
 }
 
 impl SalvageFilter {
@@ -28,13 +28,15 @@ impl SalvageFilter {
         for decision in untabled() {
             let batch = |place: usize| decision.duplicate_batches.get(place).copied();
             duplicates.extend(decision.duplicates.iter().enumerate().map(|(place, &offset)| (offset, batch(place))));
-            decision.keys.iter().for_each(|batch| *untabled_keys.entry(batch.key).or_default() += 1);
+            decision.keys.iter().for_each(|batch| *untabled_keys.entry((batch.key, batch.user)).or_default() += 1);
         }
+        let mut lost = LostKeys::default();
+        decisions.iter().for_each(|decision| lost.merge(&decision.lost_keys));
         SalvageFilter {
             decided: untabled().map(|decision| decision.from.offset..decision.to.offset).collect(),
             duplicates,
             untabled: untabled_keys,
-            keys: decisions.iter().flat_map(|decision| &decision.keys).chain(salvaged).map(|batch| batch.key).collect(),
+            keys: decisions.iter().flat_map(|it| it.keys_without(&lost)).chain(salvaged.iter().copied()).collect(),
         }
     }
 
@@ -44,14 +46,14 @@ impl SalvageFilter {
         if self.duplicates.get(&offset).is_some_and(|&left_out| left_out.is_none() || left_out == batch) {
             return false;
         }
-        let Some(BatchId { key, .. }) = batch else { return true };
+        let Some(batch) = batch else { return true };
         let is_decided = self.decided.iter().any(|offsets| offsets.contains(&offset));
-        match self.untabled.get_mut(&key) {
+        match self.untabled.get_mut(&(batch.key, batch.user)) {
             Some(awaited @ 1..) if is_decided => {
                 *awaited -= 1;
                 true
             }
-            _ => self.keys.insert(key),
+            _ => self.keys.insert(batch),
         }
     }
 }
@@ -82,8 +84,8 @@ impl SalvageProgress {
         // The log may since have lost what the table salvaged, and the first whole window comes after that too.
         decision.to = Position { watermark: decided.watermark, greatest: to.greatest.max(tabled.greatest), ..to };
         decision.to.counts.late += tabled_rows.saturating_sub(to.counts.rows());
-        let mut seen = BTreeSet::new();
-        decision.keys = batches.iter().copied().filter(|batch| seen.insert(batch.key)).collect();
+        let mut seen = KeySet::default();
+        decision.keys = batches.iter().copied().filter(|&batch| seen.insert(batch)).collect();
         decision.keys.drain(..decision.keys.len().saturating_sub(KEYS_MAX));
         let is_timed_alike = tabled.watermark == decided.watermark || to.counts.rows() == decided.counts.rows();
         tabled.counts != decided.counts || tabled_rows != to.counts.rows() || !is_timed_alike

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use firstlight_model::Failure;
 pub use firstlight_storage::sinks::Sink;
+pub use firstlight_storage::streams::BatchKey;
 use firstlight_transport::Tls;
 use tokio::net::TcpListener;
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use firstlight_model::sink::{Destination, SinkDefinition, SinkStatus};
 use firstlight_model::{Failure, Plan};
-use firstlight_storage::sinks::{Sink, normalized, without_secrets};
+use firstlight_storage::sinks::{Cursor, Sink, normalized, without_secrets};
 
 use crate::cluster::catalog::is_plain;
-use crate::sinks::{Sinks, last_published, node_of};
+use crate::sinks::{Line, Sinks, last_published};
 
 /// Every node watches them all, and one that writes to Kafka has threads of its own.
 const SINKS_MAX: usize = 1000;
@@ -42,7 +42,7 @@ impl SinksApi {
         definition: SinkDefinition,
         plan: &Plan,
     ) -> Result<Sink, SinkError> {
-        let Sinks { records, logs, followers, .. } = &*self.0;
+        let Sinks { records, followers, .. } = &*self.0;
         let refusal = |why: String| Err(Failure::Permanent(why).into());
         let to = normalized(&definition.to, false)?;
         let definition = SinkDefinition { query: definition.query.to_lowercase(), to, ..definition };
@@ -56,13 +56,13 @@ impl SinksApi {
         if !records.is_allowed(&definition.to).await? {
             return Err(SinkError::NotAllowed);
         }
-        match (&definition.to, logs) {
-            (Destination::Topic(topic), Some(logs)) => logs.check_topic(topic).await?,
+        let topic_offset = match (&definition.to, followers.loader.streams.log_store()) {
+            (Destination::Topic(topic), Some(logs)) => logs.end_of_topic(topic).await?,
             (Destination::Topic(_), None) => {
                 return refusal("this cluster has no Kafka; start its nodes with --kafka".to_owned());
             }
-            (Destination::Webhook(_), _) => {}
-        }
+            (Destination::Webhook(_), _) => 0,
+        };
         let (before, last) = (continuous.windows_before, last_published(&followers.records, query).await?.unwrap_or(0));
         if *after != 0 && !(before..=last).contains(after) {
             return refusal(format!(
@@ -78,7 +78,7 @@ impl SinksApi {
         }
         let (id, user, author) = (rand::random(), user.to_owned(), plan.user.clone());
         let wanted = Sink { name, id, user, definition, author, reads_programs };
-        let stored = records.create(wanted.clone(), delivered).await?;
+        let stored = records.create(wanted.clone(), Cursor { delivered, topic_offset, ..Cursor::default() }).await?;
         let is_same = (&stored.user, &stored.definition) == (&wanted.user, &wanted.definition);
         if is_same { Ok(stored) } else { Err(SinkError::NameTaken) }
     }
@@ -96,9 +96,13 @@ impl SinksApi {
     /// How far a sink has got. Its URL is given in full only to a caller who `may_see_secrets`.
     pub async fn status(&self, sink: Sink, may_see_secrets: bool) -> Result<SinkStatus, Failure> {
         let Sinks { records, followers, .. } = &*self.0;
-        let (delivered, error) = records.cursor(&sink).await?.map_or((0, None), |(it, _)| (it.delivered, it.error));
+        let (cursor, members) = (
+            records.cursor(&sink).await?.map(|(cursor, _)| cursor).unwrap_or_default(),
+            followers.membership.members(),
+        );
+        let node = members.name_of(Line::of(&sink, &members).sender(&cursor));
+        let Cursor { delivered, error, .. } = cursor;
         let published = last_published(&followers.records, &sink.definition.query).await?.unwrap_or(delivered);
-        let node = node_of(&sink, &followers.membership.members()).map(|member| member.name.clone());
         let Sink { name, id, user, definition: SinkDefinition { query, to, only_with_rows, .. }, .. } = sink;
         Ok(SinkStatus {
             name,
@@ -107,7 +111,7 @@ impl SinksApi {
             query,
             to: if may_see_secrets { to } else { without_secrets(&to) },
             only_with_rows,
-            node: node.unwrap_or_default(),
+            node,
             delivered,
             published,
             error: error.filter(|_| delivered < published),

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
 use firstlight_model::stream::{Alteration, Micros, Resumed, StreamDefinition, StreamId, StreamStatus};
-use firstlight_storage::streams::Streams;
+use firstlight_storage::streams::{BatchKey, Streams};
 use futures::future::try_join_all;
 
 use crate::cluster::catalog::{Catalog, REJECTED_SUFFIX};
@@ -120,7 +120,7 @@ impl StreamsApi {
     pub async fn append(
         &self,
         name: &str,
-        key: Option<Vec<u8>>,
+        key: Option<BatchKey>,
         limits: BatchLimits,
         lines: Vec<u8>,
         received: SystemTime,

@@ -47,6 +47,10 @@ pub(crate) struct Member {
     pub(crate) memory_bytes: u64,
     /// The stored format that the node writes.
     pub(crate) format: u8,
+    /// The same for nodes that share a clock: see [`machine_id`].
+    pub(crate) machine: u64,
+    /// The node's `--kafka`.
+    pub(crate) kafka: Vec<String>,
 }
 
 impl Member {
@@ -249,9 +253,9 @@ impl Membership {
         self.members.clone()
     }
 
-    /// Whether the cluster has ever had a node of another name.
-    pub(crate) async fn has_had_peers(&self) -> Result<bool, Failure> {
-        Ok(self.meta.list(SEATS_PREFIX).await?.len() > 1)
+    /// How many names the cluster's nodes have ever had.
+    pub(crate) async fn seats(&self) -> Result<usize, Failure> {
+        self.meta.count(SEATS_PREFIX).await
     }
 
     /// Whether `node` still holds its lease. This asks the store itself, for a decision that must not rest on a view
@@ -262,6 +266,12 @@ impl Membership {
             self.members().of_all_builds().any(|member| member.id.seat == node.seat && member.id > node);
         Ok(!has_restarted && self.meta.get(&key_of(node)).await?.is_some())
     }
+}
+
+/// Identifies the running kernel, whose clock all of its containers share. Outside Linux, the node's `address` stands in.
+pub(crate) fn machine_id(address: SocketAddr) -> u64 {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    xxhash_rust::xxh3::xxh3_64(boot.unwrap_or_else(|_| address.ip().to_string()).as_bytes())
 }
 
 /// An id that no process has had before: a hash of the node's name, and the next incarnation number under that hash. A

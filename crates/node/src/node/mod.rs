@@ -9,6 +9,7 @@
 
 mod drain;
 mod listeners;
+mod peers_kafka;
 mod router;
 mod security;
 mod stores;
@@ -182,9 +183,12 @@ impl Node {
             threads: limits.threads as u32,
             memory_bytes: settings.memory.as_u64(),
             format: firstlight_model::stored::FORMAT,
+            machine: membership::machine_id(exchange_address),
+            kafka: settings.kafka.clone(),
         };
         let (membership, lease) = Membership::join(&meta, &me, exchange.clone(), timeouts.lease).await?;
 
+        peers_kafka::adopt(&settings, &membership, &streams)?;
         let stream_listings = retry_step(&meta, || streams.watch()).await?;
         let clock = MonotonicClock::start();
         let record_quota = RecordQuota::new(settings.kept_records.as_u64(), settings.retention);
@@ -198,6 +202,7 @@ impl Node {
 
         // Nothing can fail from here on, so no background task outlives a start that failed.
         lifecycle.spawn(migrations.run(membership.clone()));
+        lifecycle.spawn(peers_kafka::adopt_later(settings.clone(), membership.clone(), streams.clone()));
         let wiring = Wiring {
             cluster_clock: ClusterClock::new(clock, membership.clone(), exchange.clone(), store.clone()),
             loader: ProgramLoader {

@@ -77,19 +77,19 @@ pub(crate) fn open_etcd(settings: &Settings) -> Result<MetaStore> {
 }
 
 /// Connects to Kafka, unless that would cross a network in plain text.
-pub(crate) fn open_kafka(settings: &Settings) -> Result<Logs> {
+pub(crate) fn open_kafka(settings: &Settings, brokers: &[String]) -> Result<Logs> {
     let read = |path| std::fs::read_to_string(path).context("cannot read the file that --kafka-properties names");
     let properties = settings.kafka_properties.as_ref().map(read).transpose()?.unwrap_or_default();
     let mut pairs = properties.lines().filter_map(|line| line.split_once('='));
     // Of a property that is set twice, the last value counts.
     let protocol = pairs.rfind(|(name, _)| name.trim() == "security.protocol");
     let has_tls = protocol.is_some_and(|(_, value)| value.trim().to_lowercase().ends_with("ssl"));
-    match settings.kafka.iter().find(|broker| is_exposed(broker)) {
+    match brokers.iter().find(|broker| is_exposed(broker)) {
         Some(broker) if !has_tls && !settings.allow_plain_text => bail!(
             "Kafka at {broker} is not on loopback, and so needs TLS. \
              Set security.protocol to ssl or sasl_ssl in --kafka-properties; {OR_ALLOW_IT}"
         ),
-        _ => Ok(Logs::kafka(&settings.kafka, &properties)?),
+        _ => Ok(Logs::kafka(brokers, &properties)?),
     }
 }
 

@@ -107,5 +107,5 @@ pub(super) fn open_logs(settings: &Settings) -> anyhow::Result<Option<Logs>> {
         let dir = settings.cluster_dir.as_ref().filter(|_| settings.exchange_listen.ip().is_loopback());
         return Ok(dir.map(|dir| Logs::embedded(&dir.join("log"))));
     }
-    security::open_kafka(settings).map(Some)
+    security::open_kafka(settings, &settings.kafka).map(Some)
 }

@@ -163,7 +163,6 @@ impl Wiring {
 
         let sinks = Arc::new(Sinks {
             records: self.sink_records.clone(),
-            logs: self.streams.log_store().cloned(),
             jobs: self.jobs.clone(),
             followers: jobs.followers.clone(),
             metrics: self.metrics.clone(),

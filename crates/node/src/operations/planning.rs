@@ -15,6 +15,7 @@ use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, SqlEdit
 use firstlight_programs::schema_of_commands;
 use firstlight_sql::{self as sql, CatalogStatement, JoinedRows, Planned, Request, WindowCall};
 use firstlight_storage::objects;
+use firstlight_storage::streams::TentativePin;
 use futures::future::OptionFuture;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -102,7 +103,7 @@ impl Planner {
         Ok(self.with_tables(request, session, |request, latest| sql::parameter_types(request, &latest.tables)).await?.0)
     }
 
-    /// The plan for a submission, with its tables pinned. A continuous job's stream is pinned in the name of `job`.
+    /// The plan for a submission, with its tables pinned. A continuous job's stream is pinned in the name of `job`, by `pin`.
     /// A query that starts again keeps the meaning that it had in its `former` plan.
     pub(super) async fn plan(
         &self,
@@ -110,6 +111,7 @@ impl Planner {
         user: &str,
         mut submission: Submission,
         former: Option<&Plan>,
+        pin: &mut Option<TentativePin>,
     ) -> Result<Planned, Failure> {
         if let Some(target) = &mut submission.options.output {
             *target = self.outputs.admit(target).await?;
@@ -138,7 +140,8 @@ impl Planner {
         };
         match windows {
             Some(windows) => {
-                planned.plan = self.continuous.make_continuous(windows, job, planned.plan).await?;
+                let (plan, made) = self.continuous.make_continuous(windows, job, planned.plan).await?;
+                (planned.plan, *pin) = (plan, Some(made));
                 self.copy_joined(&planned.plan, std::mem::take(&mut planned.joined)).await.map(|()| planned)
             }
             None if planned.plan.options.name.is_none() && planned.plan.options.since.is_none() => Ok(planned),

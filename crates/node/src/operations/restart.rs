@@ -85,7 +85,7 @@ impl Submitter {
     /// This build's plan for the same request, with its output prepared. `None` if only its client can ask for that.
     async fn plan_again(&self, former: &Plan, id: JobId) -> Result<Option<Planned>, Failure> {
         let Some(submission) = submission_of(former) else { return Ok(None) };
-        let mut planned = Box::pin(self.planner.plan(id, &former.user, submission, Some(former))).await?;
+        let mut planned = Box::pin(self.planner.plan(id, &former.user, submission, Some(former), &mut None)).await?;
         if matches!(former.work, Work::Program(_)) {
             // Its files are in the shared store already.
             planned.plan.work = former.work.clone();

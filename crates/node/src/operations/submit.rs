@@ -138,9 +138,11 @@ impl Submitter {
         }
         // A rush may swamp a slow node while its own submits are still being planned. Those are not refused.
         let arrived_in_overload = self.planner.pool.is_swamped();
+        let mut pin = None;
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission, None)));
+            let planned =
+                abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission, None, &mut pin)));
             let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
@@ -175,6 +177,7 @@ impl Submitter {
         let claim = Claim::new(&self.coordinators, id);
         let unconfirmed = |it: Failure| if it.is_retryable() { SubmitError::Unconfirmed(id, it) } else { it.into() };
         let schema = answer_schema::encode(&plan, answer_schema.as_ref());
+        pin.iter_mut().for_each(|pin| pin.is_kept = true);
         if !self.store(id, &plan, request, &schema).await.map_err(unconfirmed)? {
             // This submit may have been so slow that another has taken its name, perhaps for the same query.
             if let Some((id, plan)) = self.continuous.claim_name(id, &mut Plan::clone(&plan)).await? {
@@ -186,6 +189,7 @@ impl Submitter {
                 retry_briefly(|| self.records.plan_and_request(id)).await.map_err(unconfirmed)?.ok_or_else(vanished)?;
             // If the stored plan is this very one, then its output's hidden folder belongs to the job.
             if stored.0 != *plan {
+                pin.iter_mut().for_each(|pin| pin.is_kept = false);
                 output::discard(&plan).await;
             }
             return self.accept_repeat(id, request, stored);

@@ -8,11 +8,13 @@
 //!
 //! | Module | Role |
 //! | --- | --- |
+//! | `placement` | chooses the node that sends, and those that stand by |
 //! | `source` | finds the job that has a sink's next windows, and reads them |
 //! | `messages` | turns a window into JSON |
 //! | `sender` | carries out one sink's steps |
 
 mod messages;
+mod placement;
 mod sender;
 mod source;
 
@@ -20,15 +22,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::mix;
-use firstlight_storage::sinks::{Sink, SinkRecords};
-use firstlight_storage::streams::Logs;
+use firstlight_model::NodeId;
+use firstlight_storage::sinks::SinkRecords;
 use tokio_util::sync::DropGuard;
 
+pub(crate) use self::placement::Line;
 use self::sender::Sender;
 use self::source::Sources;
 pub(crate) use self::source::last_published;
-use crate::cluster::membership::{Member, Members};
 use crate::jobs::job::Jobs;
 use crate::metrics::Metrics;
 use crate::operations::follow::Followers;
@@ -38,7 +39,6 @@ const WATCH_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// What sinks need of a node.
 pub(crate) struct Sinks {
     pub(crate) records: SinkRecords,
-    pub(crate) logs: Option<Logs>,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) followers: Followers,
     pub(crate) metrics: Arc<Metrics>,
@@ -54,20 +54,22 @@ impl Sinks {
                 Err(_) => tokio::time::sleep(WATCH_RETRY_PAUSE).await,
             }
         };
-        let (mut members, mut running) = (membership.changes(), HashMap::<u64, DropGuard>::new());
+        let (mut members, mut running) = (membership.changes(), HashMap::<(u64, NodeId), DropGuard>::new());
         loop {
             let (view, listing) = (members.borrow_and_update().clone(), listings.borrow_and_update().clone());
-            let mut sinks = SinkRecords::in_listing(&listing).unwrap_or_else(|failure| {
+            let sinks = SinkRecords::in_listing(&listing).unwrap_or_else(|failure| {
                 tracing::error!(%failure, "this node cannot run the cluster's sinks");
                 Vec::new()
             });
-            sinks.retain(|sink| node_of(sink, &view).is_some_and(|node| node.id == membership.id()));
-            running.retain(|id, _| sinks.iter().any(|sink| sink.id == *id));
-            for sink in sinks {
-                running.entry(sink.id).or_insert_with(|| {
+            // A sender starts again when another node comes first in line, and so finds out whose turn it is.
+            let lines = sinks.into_iter().map(|sink| (Line::of(&sink, &view), sink));
+            let own = lines.filter(|(line, _)| line.contains(membership.id()));
+            let own: HashMap<_, _> = own.map(|(line, sink)| ((sink.id, line.first()), sink)).collect();
+            running.retain(|key, _| own.contains_key(key));
+            for (key, sink) in own {
+                running.entry(key).or_insert_with(|| {
                     let sources = Sources { jobs: self.jobs.clone(), followers: self.followers.clone() };
-                    let sender =
-                        Sender::new(sink, self.records.clone(), self.logs.clone(), sources, self.metrics.clone());
+                    let sender = Sender::new(sink, self.records.clone(), sources, self.metrics.clone());
                     let released = lifecycle.stopping.child_token();
                     let sending = released.clone().run_until_cancelled_owned(sender.run());
                     lifecycle.spawn_vital("a sink", async move { _ = sending.await });
@@ -81,9 +83,4 @@ impl Sinks {
             }
         }
     }
-}
-
-/// The member that is to run `sink`, by rendezvous hashing.
-pub(crate) fn node_of<'a>(sink: &Sink, members: &'a Members) -> Option<&'a Member> {
-    members.of_all_builds().max_by_key(|member| (!member.is_leaving, mix(sink.id, member.id.seat.into())))
 }

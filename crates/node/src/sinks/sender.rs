@@ -4,7 +4,7 @@
 //! kind is tried again without limit, since an operator may mend its cause.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use firstlight_compute::ArrowRows;
 use firstlight_model::Failure;
@@ -13,10 +13,11 @@ use firstlight_model::sink::{Destination, SinkDefinition};
 use firstlight_protocol::SinkStep;
 use firstlight_storage::meta::Version;
 use firstlight_storage::sinks::{Cursor, Sink, SinkRecords, webhook};
-use firstlight_storage::streams::{Logs, TopicWriter};
+use firstlight_storage::streams::TopicWriter;
 use tokio::time::sleep;
 
 use super::messages::{self, Message};
+use super::placement::Line;
 use super::source::{Sources, WindowFeed};
 use crate::cluster::quarantine::Statement;
 use crate::metrics::Metrics;
@@ -28,13 +29,15 @@ const PAUSE_MAX: Duration = Duration::from_secs(10);
 /// A backlog goes to a topic in transactions of this many windows.
 const WINDOWS_IN_A_TRANSACTION: usize = 256;
 
-/// Half of what a topic takes by default.
-const MESSAGE_BYTES_MAX: usize = 512 << 10;
+/// A node that has failed for this long passes the sink on, since the fault may be its own.
+const TURN_MAX: Duration = Duration::from_secs(4);
+
+/// How often a node whose turn it is not reads the cursor.
+const STANDBY_PERIOD: Duration = Duration::from_secs(2);
 
 pub(super) struct Sender {
     sink: Sink,
     records: SinkRecords,
-    logs: Option<Logs>,
     sources: Sources,
     metrics: Arc<Metrics>,
     session: Session,
@@ -44,29 +47,26 @@ pub(super) struct Sender {
 #[derive(Default)]
 struct Session {
     step: SinkStep,
+    cursor: Cursor,
     cursor_version: Option<Version>,
+    /// When the destination was last tried.
+    tried: Option<Instant>,
     writer: Option<TopicWriter>,
     feed: Option<WindowFeed>,
 }
 
 impl Sender {
-    pub(super) fn new(
-        sink: Sink,
-        records: SinkRecords,
-        logs: Option<Logs>,
-        sources: Sources,
-        metrics: Arc<Metrics>,
-    ) -> Sender {
-        Sender { sink, records, logs, sources, metrics, session: Session::default() }
+    pub(super) fn new(sink: Sink, records: SinkRecords, sources: Sources, metrics: Arc<Metrics>) -> Sender {
+        Sender { sink, records, sources, metrics, session: Session::default() }
     }
 
     pub(super) async fn run(mut self) {
-        let mut pause = PAUSE_MIN;
+        let (mut pause, mut failing_for) = (PAUSE_MIN, Duration::ZERO);
         loop {
             match self.perform().await {
                 Ok(seq) => {
                     if let SinkStep::Record { .. } = self.session.step {
-                        pause = PAUSE_MIN;
+                        (pause, failing_for) = (PAUSE_MIN, Duration::ZERO);
                         self.metrics.sinks.set_failing(&self.sink.name, false);
                     }
                     self.session.step = self.session.step.next(seq);
@@ -74,10 +74,14 @@ impl Sender {
                 Err(failure) => {
                     tracing::warn!(sink = self.sink.name, %failure, "a sink is stalled; will try again");
                     self.metrics.sinks.set_failing(&self.sink.name, true);
-                    let Session { step, cursor_version, .. } = std::mem::take(&mut self.session);
-                    if let SinkStep::Open { stored: delivered } | SinkStep::Send { after: delivered } = step {
-                        let cursor = Cursor { delivered, error: Some(failure.to_string()) };
-                        // The error is only for display, and is in the log too.
+                    let Session { step, mut cursor, cursor_version, tried, .. } = std::mem::take(&mut self.session);
+                    if let SinkStep::Open { .. } | SinkStep::Send { .. } = step {
+                        failing_for += tried.map_or(Duration::ZERO, |tried| tried.elapsed()) + pause / 2;
+                        if failing_for >= TURN_MAX {
+                            (cursor.stand_in, failing_for) = (self.line().stand_in_after(&cursor), Duration::ZERO);
+                        }
+                        cursor.error = Some(failure.to_string());
+                        // If this is not stored, the error is still in the log, and this node keeps the sink.
                         _ = self.records.store_cursor(&self.sink, cursor_version, cursor).await;
                     }
                     sleep(pause).await;
@@ -87,21 +91,35 @@ impl Sender {
         }
     }
 
+    fn line(&self) -> Line {
+        Line::of(&self.sink, &self.sources.followers.membership.members())
+    }
+
     /// Does the session's step, and gives the number that [`SinkStep::next`] needs.
     async fn perform(&mut self) -> Result<u64, Failure> {
         match self.session.step {
             SinkStep::Load => {
                 let dropped = || Failure::Transient("the sink has been dropped".to_owned());
-                let (cursor, version) = self.records.cursor(&self.sink).await?.ok_or_else(dropped)?;
-                self.session.cursor_version = Some(version);
-                Ok(cursor.delivered)
+                loop {
+                    let (cursor, version) = self.records.cursor(&self.sink).await?.ok_or_else(dropped)?;
+                    if self.line().sender(&cursor) == self.sources.followers.membership.id() {
+                        (self.session.cursor, self.session.cursor_version) = (cursor, Some(version));
+                        return Ok(self.session.cursor.delivered);
+                    }
+                    self.metrics.sinks.remove(&self.sink.name);
+                    sleep(STANDBY_PERIOD).await;
+                }
             }
             SinkStep::Open { .. } => {
                 let Destination::Topic(topic) = &self.sink.definition.to else { return Ok(0) };
-                let logs =
-                    self.logs.as_ref().ok_or_else(|| Failure::Permanent("this node has no --kafka".to_owned()))?;
-                let (writer, committed) =
-                    logs.open_writer(topic, &format!("firstlight.sink.{:016x}", self.sink.id)).await?;
+                let (logs, id) = (
+                    self.sources.followers.loader.streams.log_store(),
+                    format!("firstlight.sink.{:016x}", self.sink.id),
+                );
+                let logs = logs.ok_or_else(|| Failure::Permanent("this node has no --kafka".to_owned()))?;
+                self.session.tried = Some(Instant::now());
+                let (writer, committed) = logs.open_writer(topic, &id, self.session.cursor.topic_offset).await?;
+                self.session.tried = None;
                 self.session.writer = Some(writer);
                 Ok(committed)
             }
@@ -110,12 +128,15 @@ impl Sender {
                 let last = windows.last().map_or(after, |window| window.seq);
                 windows.retain(|it| !self.sink.definition.only_with_rows || it.row_count > 0 || it.error.is_some());
                 if !windows.is_empty() {
+                    self.session.tried = Some(Instant::now());
                     self.send(windows, last).await?;
+                    self.session.tried = None;
                 }
                 Ok(last)
             }
             SinkStep::Record { delivered } => {
-                let (cursor, expected) = (Cursor { delivered, error: None }, self.session.cursor_version);
+                (self.session.cursor.delivered, self.session.cursor.error) = (delivered, None);
+                let (cursor, expected) = (self.session.cursor.clone(), self.session.cursor_version);
                 self.session.cursor_version = Some(self.records.store_cursor(&self.sink, expected, cursor).await?);
                 Ok(delivered)
             }
@@ -141,7 +162,7 @@ impl Sender {
 
     async fn send(&mut self, windows: Vec<Window<ArrowRows>>, last: u64) -> Result<(), Failure> {
         let (SinkDefinition { to, .. }, count) = (&self.sink.definition, windows.len());
-        let bytes_max = if self.session.writer.is_some() { MESSAGE_BYTES_MAX } else { usize::MAX };
+        let bytes_max = self.session.writer.as_ref().map_or(usize::MAX, |writer| writer.rows_bytes_max);
         let pool = &self.sources.followers.loader.pool;
         let account = Statement::new(&self.sink.user, &format!("sink {}", self.sink.name)).account(pool, None);
         let encoded = pool.run_task(Priority::Quick, account, move || {
@@ -159,7 +180,9 @@ impl Sender {
                 }
             }
             (Destination::Topic(_), writer) => {
-                writer.as_ref().expect("it was opened first").commit(messages, last).await?
+                let (writer, now) =
+                    (writer.as_ref().expect("it was opened first"), self.sources.followers.cluster_clock.now().await?);
+                self.session.cursor.topic_offset = writer.commit(messages, last, now).await?;
             }
         }
         self.metrics.sinks.count_sent(&self.sink.name, count);

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use firstlight_compute::budget::thread_time;
 use firstlight_model::Failure;
 use firstlight_model::stream::{Admission, Ingested, Micros, StreamId};
-use firstlight_storage::streams::{Batch, PlacedBatch, Stream, Unfit};
+use firstlight_storage::streams::{Batch, BatchKey, PlacedBatch, Stream, Unfit};
 use firstlight_transport::Exchange;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -36,6 +36,9 @@ const NOTICE_PERIOD: Duration = Duration::from_millis(500);
 
 /// After an append that took this long, what was known of its partition beforehand is read again.
 const SLOW_APPEND: Duration = Duration::from_millis(500);
+
+/// On a slow link, a larger message may be on its way while the log answers probes, which would pass for silence.
+const SLOW_TO_SEND_BYTES: usize = 256 << 10;
 
 /// Parses batches of records, and appends them to their streams' logs.
 pub(crate) struct Ingest {
@@ -80,13 +83,13 @@ impl Ingest {
     pub(crate) async fn append(
         self: Arc<Self>,
         name: String,
-        key: Option<Vec<u8>>,
+        key: Option<BatchKey>,
         limits: BatchLimits,
         lines: Vec<u8>,
         received: SystemTime,
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
-        let (has_key, key) = (key.is_some(), key.unwrap_or_default());
+        let has_key = key.is_some();
         // A separate task is not cancelled if the sender disconnects. So the reservation lasts as long as the memory is
         // in use, and a read of the metadata store that other batches are waiting for is completed.
         let appending = tokio::spawn(async move {
@@ -96,7 +99,7 @@ impl Ingest {
             let stream = destination.stream.clone();
             let notices = self.note_while_held_up(&stream);
             let parser = self.parser().await;
-            let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
+            let (arrival, stamped, parsed) = (self.cluster_clock.now().await?, Instant::now(), stream.clone());
             if limits.expires.is_some_and(|expires| arrival > expires) {
                 return Ok(Appended::Expired);
             }
@@ -107,22 +110,25 @@ impl Ingest {
                     self.membership.name()
                 )));
             }
-            let parse = move || (parsed.parse(&key, arrival, &lines), key, lines);
-            let (batch, key, lines) = self.parse_with(parser, parse).await?;
-            drop(notices);
-            let batch = match batch {
+            let parse = move || (parsed.parse(key, arrival, &lines), lines);
+            let (batch, lines) = self.parse_with(parser, parse).await?;
+            let mut batch = match batch {
                 Ok(batch) => batch,
                 Err(Unfit::Failed(failure)) => return Err(failure),
                 Err(Unfit::TooLarge(why)) => {
-                    let earlier = self.outcome_of_earlier_try(&destination, &key, arrival, lines).await?;
+                    let earlier = self.outcome_of_earlier_try(&destination, key, arrival, lines).await?;
                     return Ok(earlier.unwrap_or(Appended::TooLarge(why)));
                 }
             };
+            if batch.greatest_time > arrival.saturating_add(stream.rules().ahead) {
+                batch.set_latest_arrival(self.cluster_clock.latest_at(stamped).await?.max(arrival));
+            }
+            let notices = (batch.message.len() > SLOW_TO_SEND_BYTES).then_some(notices);
             // An earlier try may have stored the lines that a new column now rejects.
             let lines = (has_key && !batch.reply.rejected.is_empty() && stream.has_gained_columns()).then_some(lines);
             let began = Instant::now();
             let placed = log(&destination, &batch).await?;
-            drop(batch.message);
+            drop((batch.message, notices));
             let held = lines.map(|lines| (lines, reservation));
             let mut reply = batch.reply;
             if has_key || self.may_be_passed(&destination, placed, began).await? {
@@ -154,11 +160,11 @@ impl Ingest {
     async fn outcome_of_earlier_try(
         &self,
         destination: &Destination,
-        key: &[u8],
+        key: Option<BatchKey>,
         arrival: Micros,
         lines: Vec<u8>,
     ) -> Result<Option<Appended>, Failure> {
-        let stream = &destination.stream;
+        let (stream, Some(key)) = (&destination.stream, key) else { return Ok(None) };
         let Some(placeholder) = stream.placeholder(key, arrival, &lines)? else { return Ok(None) };
         let placed = log(destination, &placeholder).await?;
         if self.admission(stream, placed, arrival, true).await? != Admission::Conflict {

@@ -3,10 +3,11 @@
 //! Invariant: a batch is known for a repeat if its key was first seen in the hour before it *arrived*. A node that freezes
 //! may append it much later. The key may be forgotten by then, and must be [looked up](Keys::is_overdue).
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use firstlight_model::stream::{APPEND_DELAY_MAX, Admission, BatchId, Decision, MIN_TIME, Micros};
+use firstlight_model::stream::{APPEND_DELAY_MAX, Admission, BatchId, Decision, KeySet, LostKeys, MIN_TIME, Micros};
+
+use super::evicted::Evicted;
 
 /// How long keys are promised to last.
 const KEY_LIFE: Micros = 60 * 60 * 1_000_000;
@@ -14,16 +15,19 @@ const KEY_LIFE: Micros = 60 * 60 * 1_000_000;
 /// The margin is for batches that reach the log out of their order of arrival.
 pub const KEY_RETENTION: Micros = KEY_LIFE + APPEND_DELAY_MAX;
 
-/// Beyond this many keys, the oldest are forgotten early.
-const REMEMBERED_MAX: usize = 500_000;
+/// Beyond this many keys, the oldest are [`Evicted`].
+pub(super) const REMEMBERED_MAX: usize = 500_000;
 
 /// A head holds a page of decisions, and must stay well below etcd's limit of 1.5 MiB for a request.
 pub const PER_DECISION_MAX: usize = 768;
 
 #[derive(Default)]
 pub struct Keys {
-    /// By key, the digest of the first body that had it.
-    known: BTreeMap<u128, u64>,
+    /// The first batch that had each key.
+    known: KeySet,
+    evicted: Evicted,
+    /// What the recalled decisions have freed.
+    lost: LostKeys,
     /// The number, the clock and the keys of each decision that has any, oldest first.
     decided: VecDeque<(u64, Micros, Vec<BatchId>)>,
     undecided: Vec<BatchId>,
@@ -46,29 +50,59 @@ impl Keys {
 
     /// Whether the batch has been so long on its way to the log that it could repeat one whose key has expired.
     pub fn is_overdue(&self, batch: BatchId, arrival: Micros) -> bool {
-        arrival.saturating_sub(KEY_LIFE) < self.expired_before && !self.known.contains_key(&batch.key)
+        arrival.saturating_sub(KEY_LIFE) < self.expired_before && self.known.get(batch).is_none()
     }
 
-    /// Remembers an expired key again, until the next decision.
+    /// The decisions that may have the batch's key, if that has been evicted.
+    pub fn evicted_to(&self, batch: BatchId) -> Vec<u64> {
+        self.evicted.decisions_with(batch).filter(|_| self.known.get(batch).is_none()).collect()
+    }
+
+    pub fn lost(&self) -> &LostKeys {
+        &self.lost
+    }
+
+    /// Remembers an expired or evicted key again, until the next decision.
     pub fn revive(&mut self, first: BatchId) {
-        self.known.insert(first.key, first.body);
+        self.known.insert(first);
         self.decided.push_front((0, MIN_TIME, vec![first]));
     }
 
     pub fn recall(&mut self, decision: &Decision, first_seq: u64) {
+        if decision.lost_keys != LostKeys::default() {
+            self.free(&decision.lost_keys);
+        }
         if decision.from.seq >= first_seq && !decision.keys.is_empty() {
-            self.known.extend(decision.keys.iter().map(|batch| (batch.key, batch.body)));
+            decision.keys.iter().for_each(|&batch| _ = self.known.insert(batch));
             self.decided.push_back((decision.from.seq, decision.clock, decision.keys.clone()));
+            self.evict();
+        }
+    }
+
+    /// No decision is in two losses, so the indexes that this shifts are not used again.
+    fn free(&mut self, lost: &LostKeys) {
+        for (seq, _, batches) in &mut self.decided {
+            let mut indexes = 0..;
+            let freed = batches.extract_if(.., |_| indexes.next().is_some_and(|index| lost.contains(*seq, index)));
+            freed.for_each(|batch| self.known.remove(batch));
+        }
+        self.lost.merge(lost);
+    }
+
+    fn evict(&mut self) {
+        while let Some((seq, clock, batches)) = self.decided.pop_front_if(|_| self.known.count() > REMEMBERED_MAX) {
+            batches.iter().for_each(|&batch| self.known.remove(batch));
+            self.evicted.add(seq, clock, &batches);
         }
     }
 
     pub fn insert(&mut self, batch: BatchId, arrival: Micros) -> Admission {
         self.read_until = arrival;
-        match self.known.entry(batch.key) {
-            Entry::Occupied(first) if *first.get() == batch.body => Admission::Repeat,
-            Entry::Occupied(_) => Admission::Conflict,
-            Entry::Vacant(unused) => {
-                unused.insert(batch.body);
+        match self.known.get(batch) {
+            Some(first) if first.body == batch.body => Admission::Repeat,
+            Some(_) => Admission::Conflict,
+            None => {
+                self.known.insert(batch);
                 self.undecided.push(batch);
                 Admission::First
             }
@@ -89,13 +123,14 @@ impl Keys {
         // If the clock has been set back, keys may have expired early. None was decided later than now, so new batches
         // seem overdue for an hour at most.
         self.expired_before = self.expired_before.max(horizon).min(clock);
-        while let Some((_, _, old)) =
-            self.decided.pop_front_if(|(_, seen, _)| *seen < horizon || self.known.len() > REMEMBERED_MAX)
-        {
-            for batch in &old {
-                self.known.remove(&batch.key);
-            }
+        let mut has_expired_any = false;
+        while let Some((_, seen, old)) = self.decided.pop_front_if(|(_, seen, _)| *seen < horizon) {
+            has_expired_any |= seen > MIN_TIME;
+            old.into_iter().for_each(|batch| self.known.remove(batch));
         }
+        // What is remembered must be all the keys from some decision on, since a successor recalls just that.
+        self.evicted.expire(if has_expired_any { Micros::MAX } else { horizon });
+        self.evict();
         let keys = std::mem::take(&mut self.undecided);
         self.decided.extend((!keys.is_empty()).then(|| (seq, clock, keys.clone())));
         keys
@@ -103,6 +138,6 @@ impl Keys {
 
     /// The oldest decision whose keys are remembered.
     pub fn first_seq(&self) -> Option<u64> {
-        self.decided.front().map(|&(seq, ..)| seq)
+        self.evicted.first_seq().or(self.decided.front().map(|&(seq, ..)| seq))
     }
 }

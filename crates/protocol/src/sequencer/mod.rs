@@ -24,6 +24,7 @@
 //! If a log records no times of arrival, a probe bounds them: every record past the confirmed end arrived after the
 //! clock was read. A probe is also the sequencer's heartbeat: see [`Head::caught_up`].
 
+mod evicted;
 mod first_batch;
 mod front;
 mod keys;
@@ -32,8 +33,8 @@ mod tail;
 mod tests;
 
 use firstlight_model::stream::{
-    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Fingerprint, Head, LastRecord, Loss, MIN_TIME, Micros,
-    Position, Rules, TopicHistory, UnknownKeys,
+    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Fingerprint, Head, LastRecord, Loss, LostKeys,
+    MIN_TIME, Micros, Position, Rules, TopicHistory, UnknownKeys,
 };
 
 pub use self::first_batch::NextStep;
@@ -107,10 +108,19 @@ pub struct Sequencer {
 
 impl Sequencer {
     /// Carries on from a stored `head`, given the decisions before its page, from its `keys_from` on.
-    pub fn resume<'a>(rules: Rules, mut head: Head, earlier: impl Iterator<Item = &'a Decision>) -> Sequencer {
+    pub fn resume<'a>(rules: Rules, head: Head, earlier: impl Iterator<Item = &'a Decision>) -> Sequencer {
+        Sequencer::resume_from_pages(rules, head, earlier.map(std::slice::from_ref))
+    }
+
+    /// As [`Sequencer::resume`], but only one page of the `earlier` decisions need be in memory at a time.
+    pub fn resume_from_pages(
+        rules: Rules,
+        mut head: Head,
+        earlier: impl Iterator<Item = impl AsRef<[Decision]>>,
+    ) -> Sequencer {
         let read_until = head.caught_up.max(front_of(&head, rules));
         let mut keys = Keys::new(*head.keys_expired_before.get_or_insert(read_until.saturating_sub(KEY_RETENTION)));
-        earlier.for_each(|decision| keys.recall(decision, head.keys_from));
+        earlier.for_each(|page| page.as_ref().iter().for_each(|decision| keys.recall(decision, head.keys_from)));
         head.page.iter().for_each(|decision| keys.recall(decision, head.keys_from));
         // A front that has moved no watermark is not stored, so it begins again at the least time on record.
         let Position { watermark, greatest, .. } = head.position;
@@ -192,6 +202,16 @@ impl Sequencer {
     /// [`Head::keys_from`] must be searched for that key. What is found goes to [`Sequencer::on_key_found`].
     pub fn must_search_since(&self, batch: BatchId, arrival: Micros) -> Option<Micros> {
         self.keys.is_overdue(batch, arrival).then_some(arrival.saturating_sub(KEY_RETENTION))
+    }
+
+    /// The stored decisions that must be searched for the batch's key, since theirs no longer fit in memory.
+    pub fn must_search_in(&self, batch: BatchId) -> Vec<u64> {
+        self.keys.evicted_to(batch)
+    }
+
+    /// The keys that a search must pass over, as far as the decisions from [`Head::keys_from`] on say.
+    pub fn lost_keys(&self) -> &LostKeys {
+        self.keys.lost()
     }
 
     /// A search has found the `first` batch with the key of one that is about to be admitted.
@@ -289,7 +309,8 @@ impl Sequencer {
         if let Some((&last, &median)) = chunk.times.last().zip(chunk.medians.last()) {
             self.tail.extend(&chunk.times);
             // The last record may be dated too early, and then most of its batch says so.
-            let corroborated = self.tail.corroborated(self.rules.lateness).max((median > last).then_some(median));
+            let corroborated =
+                self.tail.corroborated(self.rules.lateness, median).max((median > last).then_some(median));
             let arrived = self.arrival_of(chunk, clock);
             self.head.last_record = Some(LastRecord { arrived, time: last.max(median), corroborated });
             self.weigh_first_batches(chunk, clock);

@@ -10,7 +10,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use firstlight_model::api::Column;
 use firstlight_model::stream::{Alteration, Ingested, Micros, Resumed, StreamDefinition, StreamId, StreamStatus};
-use firstlight_node::api::{Appended, BatchLimits, StreamsApi};
+use firstlight_node::api::{Appended, BatchKey, BatchLimits, StreamsApi};
 use futures::TryStreamExt;
 use serde::Deserialize;
 
@@ -230,7 +230,10 @@ pub(super) async fn ingest(
         streams.note_held_up_sender(&name);
     }
     let (lines, reservation) = read?;
-    let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
+    let key = headers
+        .get("Idempotency-Key")
+        .filter(|key| !key.is_empty())
+        .map(|key| BatchKey::new(&caller.user, key.as_bytes()));
     let limits = BatchLimits { expires: expiry(&headers)?, stream: stream_id(&headers)? };
     match streams.append(&name, key, limits, lines, received, reservation).await? {
         Appended::Accepted(reply) => Ok(Json(reply)),

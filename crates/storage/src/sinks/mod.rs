@@ -12,8 +12,8 @@ pub mod webhook;
 use std::collections::BTreeSet;
 
 use firstlight_model::sink::{Destination, SinkDefinition};
-use firstlight_model::stored::{decode, encode};
-use firstlight_model::{Failure, abridge};
+use firstlight_model::stored::{self, decode, encode};
+use firstlight_model::{Failure, NodeId, abridge};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -46,12 +46,18 @@ pub struct Sink {
 }
 
 /// How far a sink has got.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cursor {
     /// The last window that has been sent or left out.
     pub delivered: u64,
     /// Why the last attempt since then failed.
     pub error: Option<String>,
+    /// No window after `delivered` is before this offset in the sink's topic.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub topic_offset: u64,
+    /// The node to which another has passed the sink, after failing to deliver.
+    #[serde(deserialize_with = "stored::since::<6, _, _>")]
+    pub stand_in: Option<NodeId>,
 }
 
 /// Reads and writes the records. It is cheap to clone.
@@ -59,9 +65,9 @@ pub struct Cursor {
 pub struct SinkRecords(pub MetaStore);
 
 impl SinkRecords {
-    /// Stores `sink`, which is to start after window `delivered`. Returns the sink that then has its name.
-    pub async fn create(&self, sink: Sink, delivered: u64) -> Result<Sink, Failure> {
-        let cursor = self.store_cursor(&sink, None, Cursor { delivered, error: None }).await?;
+    /// Stores `sink`, which is to start at `cursor`. Returns the sink that then has its name.
+    pub async fn create(&self, sink: Sink, cursor: Cursor) -> Result<Sink, Failure> {
+        let cursor = self.store_cursor(&sink, None, cursor).await?;
         let stored =
             update(&self.0, &key_of(&sink.name), |stored| Ok(Sink::clone(stored.get_or_insert(sink.clone())))).await?;
         if stored.id != sink.id {

@@ -17,7 +17,7 @@ use arrow_avro::reader::{Decoder, DecoderMode, ReaderBuilder};
 use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaStore};
 use firstlight_model::Failure;
 use firstlight_model::stream::{Decision, Decoding, MessageFormat, StreamDefinition};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Stream;
 use super::log::SchemaRegistry;
@@ -28,6 +28,9 @@ const BATCH_BYTES: usize = 256 << 10;
 
 /// A chunk ends once it has met this many schemas, since a message that is no Avro may name any.
 const SCHEMAS_MAX: usize = 64;
+
+/// The decoder takes only records, so a union is read as a record with just this field. Their bytes are the same.
+const UNION_FIELD: &str = "_firstlight_union";
 
 /// A schema's id in the registry, or `None` for the stream's own schema.
 type SchemaId = Option<u32>;
@@ -45,9 +48,9 @@ pub(super) async fn check_usable(
 ) -> Result<(), Failure> {
     match (definition.format, &definition.avro_schema, registry) {
         (MessageFormat::Json, ..) => Ok(()),
-        (_, Some(schema), _) => {
-            decoder_of(schema).map(drop).map_err(|why| Failure::Permanent(format!("--avro-schema: {why}")))
-        }
+        (_, Some(schema), _) => decoder_of(schema, Decoding::CURRENT)
+            .map(drop)
+            .map_err(|why| Failure::Permanent(format!("--avro-schema: {why}"))),
         (_, None, Some(registry)) => registry.check().await,
         (_, None, None) => Err(Failure::Permanent(no_registry())),
     }
@@ -108,7 +111,7 @@ impl<'a, Tag> AvroMessages<'a, Tag> {
     /// Adds a message. It blocks if the message's schema must be fetched.
     pub(super) fn push(&mut self, tag: Tag, payload: &[u8]) -> Result<(), Failure> {
         if let Some((id, _)) = self.split(payload).filter(|(id, _)| !self.schemas.contains_key(id)) {
-            let schema = self.fetch(id)?.map(|text| WriterSchema { decoder: decoder_of(&text), text });
+            let schema = self.fetch(id)?.map(|text| WriterSchema { decoder: decoder_of(&text, self.decoding), text });
             self.schemas.insert(id, schema);
         }
         self.waiting_bytes += payload.len();
@@ -177,7 +180,7 @@ impl WriterSchema {
             Ok(Err(error)) => error.to_string(),
             Err(_) => "a value is out of range".to_owned(),
         };
-        self.decoder = decoder_of(&self.text);
+        self.decoder = decoder_of(&self.text, decoding);
         match datums.split_at(datums.len() / 2) {
             ([], _) => vec![Err(format!("it is no Avro record of its schema ({why})"))],
             (first, second) => [self.decode(first, decoding), self.decode(second, decoding)].concat(),
@@ -185,10 +188,13 @@ impl WriterSchema {
     }
 }
 
-fn decoder_of(schema: &str) -> Result<Decoder, String> {
+fn decoder_of(schema: &str, decoding: Decoding) -> Result<Decoder, String> {
     let unusable = |error: &dyn Display| format!("its Avro schema cannot be used ({error})");
     let mut schema = serde_json::from_str(schema).map_err(|error| unusable(&error))?;
     keep_uuids_as_text(&mut schema);
+    if schema.is_array() && decoding != Decoding::ByBatch {
+        schema = json!({"type": "record", "name": UNION_FIELD, "fields": [{"name": UNION_FIELD, "type": schema}]});
+    }
     let build = || {
         let mut store = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
         store.set(Fingerprint::Id(0), AvroSchema::new(schema.to_string()))?;
@@ -230,9 +236,13 @@ fn to_json(decoder: &mut Decoder, datums: &[&[u8]], decoding: Decoding) -> Resul
     if is_too_long {
         return Err(invalid("a list has more items than the message has bytes"));
     }
+    let records: &dyn Array = records.column_by_name(UNION_FIELD).map_or(&records, |union| union.as_ref());
+    if records.logical_null_count() > 0 {
+        return Err(invalid("it is null"));
+    }
     let field = Arc::new(Field::new("record", records.data_type().clone(), false));
     let options = AvroValues(decoding).options();
-    let mut encoder = make_encoder(&field, &records, &options)?;
+    let mut encoder = make_encoder(&field, records, &options)?;
     let encode = |row| {
         let mut json = Vec::new();
         encoder.encode(row, &mut json);

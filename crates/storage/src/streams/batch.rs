@@ -2,30 +2,36 @@
 //! durable together or not at all. The lines are parsed once, by the node that receives them.
 //!
 //! ```text
-//! version (1 byte) | key (16) | body digest (8) | arrival (8) | rejected lines, unknown keys (postcard)
-//!                  | rows (Arrow IPC, LZ4)
+//! version (1 byte) | key (16) | body digest (8) | arrival (8) | latest arrival (8) | user (4)
+//!                  | rejected lines, unknown keys (postcard) | rows (Arrow IPC, LZ4)
 //! ```
 //!
 //! One more byte follows the rows if the sender waits for the sequencer's verdict. Earlier builds ignore it.
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
-use arrow::datatypes::{DataType, Schema};
+use arrow::array::{AsArray, RecordBatch, new_null_array};
+use arrow::datatypes::{DataType, Schema, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::{Buf, BufMut, Bytes};
 use firstlight_model::Failure;
-use firstlight_model::stream::{BatchId, Ingested, Micros, Rejection, UnknownKeys};
-use xxhash_rust::xxh3::xxh3_128;
+use firstlight_model::stream::{Arrival, BatchId, Ingested, MIN_TIME, Micros, Rejection, UnknownKeys};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::log::MESSAGE_BYTES_MAX;
 use super::{Message, Stream, sparse};
 use crate::ipc::decompressed_bytes;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+
+/// Where the latest arrival is in a message.
+const LATEST_ARRIVAL_AT: usize = 33;
+
+/// A batch of up to this version has one time of arrival, and names no user.
+const VERSION_WITHOUT_USER: u8 = 3;
 
 /// A batch of this version has neither the names of unknown keys, nor their column.
 const VERSION_WITHOUT_UNKNOWN_KEYS: u8 = 2;
@@ -40,6 +46,28 @@ pub(super) const REJECTED_LINES_MAX: usize = 100_000;
 /// limit on the body's size does not bound this.
 pub(super) const FIXED_BYTES_MAX: usize = 64 << 20;
 
+/// An idempotency key, in the scope of the user who gave it.
+#[derive(Clone, Copy)]
+pub struct BatchKey {
+    key: u128,
+    user: u32,
+}
+
+impl BatchKey {
+    /// Takes the digests of both.
+    pub fn new(user: &str, key: &[u8]) -> BatchKey {
+        BatchKey { key: xxh3_128(key), user: (xxh3_64(user.as_bytes()) as u32).max(BatchId::ANY_USER + 1) }
+    }
+
+    fn random() -> BatchKey {
+        BatchKey { key: rand::random(), user: BatchId::ANY_USER }
+    }
+
+    pub(super) fn with_body(self, body: u64) -> BatchId {
+        BatchId { key: self.key, body, user: self.user }
+    }
+}
+
 /// A batch that has been parsed, and is ready to be appended.
 pub struct Batch {
     /// The digests of its key and its body.
@@ -50,6 +78,33 @@ pub struct Batch {
     pub message: Bytes,
     /// The reply to send once the append is durable.
     pub reply: Ingested,
+    /// The greatest event time of its records.
+    pub greatest_time: Micros,
+}
+
+impl Batch {
+    /// Records that the batch may have arrived as late as `time`, which decides which of its records are `future`.
+    pub fn set_latest_arrival(&mut self, time: Micros) {
+        let mut message = Vec::from(std::mem::take(&mut self.message));
+        (&mut message[LATEST_ARRIVAL_AT..]).put_i64_le(time);
+        self.message = message.into();
+    }
+}
+
+/// The greatest of the event times in a `column` of `rows`.
+fn greatest_time(rows: &RecordBatch, column: usize) -> Micros {
+    arrow::compute::max(rows.column(column).as_primitive::<TimestampMicrosecondType>()).unwrap_or(MIN_TIME)
+}
+
+/// Takes the version, the identity and the arrival from the start of a `message`.
+fn take_header(message: &mut &[u8]) -> Option<(u8, BatchId, Arrival)> {
+    let (version, key) = (message.try_get_u8().ok()?, message.try_get_u128_le().ok()?);
+    let (body, earliest) = (message.try_get_u64_le().ok()?, message.try_get_i64_le().ok()?);
+    let (latest, user) = match version {
+        ..=VERSION_WITHOUT_USER => (earliest, BatchId::ANY_USER),
+        _ => (message.try_get_i64_le().ok()?, message.try_get_u32_le().ok()?),
+    };
+    Some((version, BatchId { key, body, user }, Arrival { earliest, latest }))
 }
 
 /// Why lines cannot be a batch.
@@ -90,7 +145,7 @@ pub(super) fn line_count(lines: &[u8]) -> usize {
 
 /// A batch decoded from the log.
 pub(super) struct LoggedBatch {
-    pub(super) arrival: Micros,
+    pub(super) arrival: Arrival,
     pub(super) rejected: Vec<(Rejection, String)>,
     pub(super) unknown_keys: UnknownKeys,
     /// They have the columns of the revision that parsed them, and are [`sparse`] if they would otherwise take far more than a batch may.
@@ -100,9 +155,9 @@ pub(super) struct LoggedBatch {
 impl Stream {
     /// Parses JSON lines that arrived at `arrival` under the idempotency key `key`. Blank lines are not records.
     ///
-    /// An empty `key` is none, and the batch gets a random one. A client's resend then counts again, but a duplicate
+    /// With no `key`, the batch gets a random one. A client's resend then counts again, but a duplicate
     /// made by the log's own retries is still dropped.
-    pub fn parse(&self, key: &[u8], arrival: Micros, lines: &[u8]) -> Result<Batch, Unfit> {
+    pub fn parse(&self, key: Option<BatchKey>, arrival: Micros, lines: &[u8]) -> Result<Batch, Unfit> {
         let (name, lines_max) = (self.name(), records_max(&self.declared));
         if let Some(topic) = &self.definition().topic {
             let why = format!("the stream {name} reads the topic {topic}: send to that");
@@ -113,8 +168,7 @@ impl Stream {
             )));
         }
         let body = self.body_digest(lines).map_err(Unfit::Failed)?;
-        let id = BatchId { key: if key.is_empty() { rand::random() } else { xxh3_128(key) }, body };
-        self.encode_batch(id, !key.is_empty(), arrival, lines)
+        self.encode_batch(key.unwrap_or_else(BatchKey::random).with_body(body), key.is_some(), arrival, lines)
     }
 
     pub(super) fn encode_batch(
@@ -139,16 +193,19 @@ impl Stream {
         message.put_u128_le(id.key);
         message.put_u64_le(id.body);
         message.put_i64_le(arrival);
+        message.put_i64_le(arrival);
+        message.put_u32_le(id.user);
         let (accepted, unknown_keys) = (columns.rows() as u64, columns.unknown_keys().clone());
         let message = postcard::to_extend(&(&rejected, &unknown_keys), message).expect("plain data always serialises");
         let write = || {
             let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::LZ4_FRAME))?;
             let mut writer = StreamWriter::try_new_with_options(message, &self.logged, options)?;
-            writer.write(&RecordBatch::try_new(self.logged.clone(), columns.finish()?)?)?;
-            writer.into_inner()
+            let rows = RecordBatch::try_new(self.logged.clone(), columns.finish()?)?;
+            writer.write(&rows)?;
+            writer.into_inner().map(|message| (message, greatest_time(&rows, self.time_column())))
         };
         let unwritable = |error| Unfit::Failed(Failure::Permanent(format!("cannot log the batch: {error}")));
-        let mut message = write().map_err(unwritable)?;
+        let (mut message, greatest_time) = write().map_err(unwritable)?;
         message.extend(has_key.then_some(AWAITS_VERDICT));
         if message.len() > MESSAGE_BYTES_MAX {
             return Err(too_large());
@@ -156,7 +213,8 @@ impl Stream {
         let rejected = rejected.into_iter().map(|(rejection, _)| rejection).collect();
         let reply = Ingested { accepted, rejected, unknown_keys };
         // A retry has the same key, so it goes to the same partition, whose sequencer drops it as a duplicate.
-        Ok(Batch { id, partition: (id.key % u128::from(self.partitions())) as u32, message: message.into(), reply })
+        let partition = (id.key % u128::from(self.partitions())) as u32;
+        Ok(Batch { id, partition, message: message.into(), reply, greatest_time })
     }
 
     /// A batch with no lines.
@@ -176,9 +234,8 @@ impl Stream {
 
     /// Reads a batch's identity and arrival time from its header. `None` if the message is not one of our batches.
     pub fn key_of(&self, message: &Message) -> Option<(BatchId, Micros)> {
-        let mut header = message.payload.get(1..).filter(|_| self.definition().topic.is_none())?;
-        let batch = BatchId { key: header.try_get_u128_le().ok()?, body: header.try_get_u64_le().ok()? };
-        Some((batch, header.try_get_i64_le().ok()?))
+        let mut payload = Some(message.payload).filter(|_| self.definition().topic.is_none())?;
+        take_header(&mut payload).map(|(_, batch, arrival)| (batch, arrival.earliest))
     }
 }
 
@@ -193,14 +250,10 @@ impl Message<'_> {
 impl LoggedBatch {
     pub(super) fn read(mut message: &[u8], stream: &Stream) -> Result<LoggedBatch, ArrowError> {
         let unknown = || ArrowError::ParseError("it is no batch that this release wrote".to_owned());
-        let (Ok(version), Ok(_key), Ok(_body), Ok(arrival)) =
-            (message.try_get_u8(), message.try_get_u128_le(), message.try_get_u64_le(), message.try_get_i64_le())
-        else {
-            return Err(unknown());
-        };
+        let (version, _, arrival) = take_header(&mut message).ok_or_else(unknown)?;
         let (rejected, rest) = postcard::take_from_bytes(message).map_err(|_| unknown())?;
         let (unknown_keys, rest) = match version {
-            VERSION => postcard::take_from_bytes(rest).map_err(|_| unknown())?,
+            VERSION | VERSION_WITHOUT_USER => postcard::take_from_bytes(rest).map_err(|_| unknown())?,
             VERSION_WITHOUT_UNKNOWN_KEYS => (UnknownKeys::default(), rest),
             _ => return Err(unknown()),
         };

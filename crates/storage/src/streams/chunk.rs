@@ -3,6 +3,7 @@
 //! Invariant: the result depends only on the messages, the position before them, and what their decision records. The
 //! sequencer and every replay use this code, so they produce the same rows.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -33,7 +34,7 @@ const CHUNK_BYTES: usize = 16 << 20;
 enum TimingRule {
     /// Records are compared with the watermark at which the chunk starts.
     Current,
-    /// The same, but a broker's timestamp decides which are `future`.
+    /// The same, but the earlier of a message's own time and the sequencer's decides which are `future`.
     BrokersClock,
     /// As the last, but the watermark follows each message's greatest event time.
     MovingWatermark,
@@ -151,8 +152,17 @@ impl ChunkBuilder<'_> {
         self.rows > 0
     }
 
-    /// Returns the rows, `position` advanced over them, and the times of those that are on time. Arrival times are
-    /// capped at `clock`.
+    /// Whether the clock, by running through this `span`, would stop some record so far from being `future`.
+    pub fn depends_on_clock(&mut self, span: Range<Micros>) -> Result<bool, Failure> {
+        self.end_batch().map_err(|error| self.failure(&error))?;
+        let (column, ahead) = (self.stream.time_column(), self.stream.rules().ahead);
+        let mut times =
+            self.batches.iter().flat_map(|it| it.column(column).as_primitive::<TimestampMicrosecondType>().values());
+        Ok(times.any(|time| span.contains(&time.saturating_sub(ahead))))
+    }
+
+    /// Returns the rows, `position` advanced over them, and the times of those that are on time. No arrival after
+    /// `clock` bounds the watermark.
     pub fn finish(
         mut self,
         mut position: Position,
@@ -257,18 +267,24 @@ impl ChunkBuilder<'_> {
         self.unknown_keys.merge(&unknown_keys);
         for (rejection, record) in rejected {
             self.bytes += record.len() + rejection.why.len();
-            self.rejected.push(Rejected { arrival, offset, line: rejection.line, record, why: rejection.why });
+            self.rejected.push(Rejected {
+                arrival: arrival.earliest,
+                offset,
+                line: rejection.line,
+                record,
+                why: rejection.why,
+            });
         }
         if sparse::is_sparse(&rows) {
             self.end_batch()?;
             self.bytes += rows.num_rows() * self.row_bytes;
-            self.count(Arrival::at(arrival), rows.num_rows(), self.presumed_arrival);
+            self.count(arrival, rows.num_rows(), self.presumed_arrival);
             self.batches.push(rows);
             self.batched_rows = self.rows;
         } else if rows.num_rows() > 0 {
             let slices = rows.columns().iter().map(|column| column.to_data().get_slice_memory_size());
             self.bytes += slices.sum::<Result<usize, _>>()?;
-            self.count(Arrival::at(arrival), rows.num_rows(), self.presumed_arrival);
+            self.count(arrival, rows.num_rows(), self.presumed_arrival);
             self.small.push(rows);
         }
         Ok(())
@@ -316,7 +332,10 @@ impl ChunkBuilder<'_> {
                     trusted_until = arrival.latest.max(presumed_arrival).saturating_add(rules.ahead);
                     arrival.latest = clock;
                 }
-                let (first, arrival) = (timings.len(), arrival.no_later_than(clock));
+                // The sequencer's clock may be slow too, so it does not overrule the node that took a batch in.
+                let capped = arrival.no_later_than(clock);
+                let latest = if rule == TimingRule::Current { arrival.latest } else { capped.latest };
+                let (first, arrival) = (timings.len(), Arrival { latest, ..capped });
                 let times = &times[first..][..rows];
                 position.classify(rules, arrival, times, |timing| timings.push(timing as i32));
                 let judged = times.iter().zip(&timings[first..]);

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_model::stream::{Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position};
+use firstlight_model::stream::{BatchId, Decision, Head, KeySearch, LostKeys, Micros, PAGE_DECISIONS, Position};
 use firstlight_model::{Cut, Failure};
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -53,9 +53,16 @@ impl Stream {
         Ok(wanted(&self.page(partition, seqs.start / PAGE_DECISIONS).await?))
     }
 
-    /// Looks for the latest batch that counted with this `key`, among the decisions before `end` that were made `since`
-    /// then.
-    pub async fn find_key(&self, partition: u32, key: u128, since: Micros, end: u64) -> Result<KeySearch, Failure> {
+    /// Looks for the latest batch that counted with the key of `batch`, among the decisions before `end` that were made
+    /// `since` then. It passes over those that later decisions say were `lost`.
+    pub async fn find_key(
+        &self,
+        partition: u32,
+        batch: BatchId,
+        since: Micros,
+        end: u64,
+        mut lost: LostKeys,
+    ) -> Result<KeySearch, Failure> {
         let stored_pages = end.div_ceil(PAGE_DECISIONS);
         let pages = (0..stored_pages).rev().take(SEARCHED_PAGES_MAX);
         let read = |page| self.decisions(partition, page * PAGE_DECISIONS..end);
@@ -69,7 +76,8 @@ impl Stream {
                 if decision.clock < since {
                     return Ok(KeySearch::Absent);
                 }
-                if let Some(&first) = decision.keys.iter().find(|batch| batch.key == key) {
+                lost.merge(&decision.lost_keys);
+                if let Some(first) = decision.keys_without(&lost).find(|it| it.shares_key_with(batch)) {
                     return Ok(KeySearch::Found(first, decision.revision));
                 }
             }

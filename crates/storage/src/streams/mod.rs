@@ -22,7 +22,8 @@
 //!
 //! **No batch goes to a stream that was dropped or replaced before the batch was sent.** To save a read of the metadata
 //! store for each batch, a node's last listing of the streams is a *lease*: it may be used for 500 ms from when the
-//! read began. A drop does not return, and no new stream takes a name, until all earlier leases have expired.
+//! read began. A drop does not return, and no new stream takes a name, until all earlier leases have expired. A paused
+//! machine's lease may outlast that, so a name is given again only once its former streams' logs are gone.
 
 mod admissions;
 mod altering;
@@ -52,7 +53,7 @@ mod topic;
 mod window_numbers;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -66,14 +67,14 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::admissions::PlacedBatch;
-pub use self::batch::{Batch, Unfit};
+pub use self::batch::{Batch, BatchKey, Unfit};
 use self::cache::StreamCache;
 pub use self::chunk::ChunkBuilder;
 pub use self::chunk_rows::ChunkRows;
 pub use self::continuity::Continuity;
 use self::log::{Description, Topic};
 pub use self::log::{Log, Logs, Message, Reader, Stamp, TopicWriter};
-pub use self::pins::Start;
+pub use self::pins::{Start, TentativePin};
 pub use self::progress::SequencingProgress;
 pub use self::replay::{ReaderBackoff, Replay};
 pub use self::salvage::Salvage;
@@ -115,7 +116,7 @@ impl Stores {
 /// A node's handle on the cluster's streams.
 pub struct Streams {
     stores: Arc<Stores>,
-    logs: Option<Logs>,
+    logs: OnceLock<Logs>,
     open: Mutex<HashMap<StreamId, Arc<Stream>>>,
     leased: SharedRead<Arc<[Arc<Stream>]>>,
 }
@@ -125,12 +126,18 @@ impl Streams {
     pub fn new(meta: MetaStore, store: SharedStore, logs: Option<Logs>, memory_bytes: u64) -> Streams {
         let (cache, files) = (StreamCache::new(memory_bytes), table::FileMemory::new(memory_bytes));
         let stores = Stores { meta, store, cache, files, runtime: Handle::current() };
+        let logs = logs.map(OnceLock::from).unwrap_or_default();
         Streams { stores: Arc::new(stores), logs, open: Mutex::default(), leased: SharedRead::default() }
     }
 
     /// Where the streams' logs are kept, if the cluster has anywhere.
     pub fn log_store(&self) -> Option<&Logs> {
-        self.logs.as_ref()
+        self.logs.get()
+    }
+
+    /// Gives a handle that was created with no `logs` the cluster's.
+    pub fn adopt_logs(&self, logs: Logs) {
+        self.logs.get_or_init(|| logs);
     }
 
     /// Creates a stream, unless there is one of this name and definition already. `check_name` is asked while the name
@@ -153,6 +160,7 @@ impl Streams {
                     if let Some((entry, reservation)) = self.prepare(name, definition.clone(), now).await? {
                         // Wait out the leases, in which the name may still refer to a stream that was just dropped.
                         tokio::time::sleep(LEASE_EXPIRY).await;
+                        self.remove_former_logs(name).await?;
                         check_name().await?;
                         self.give_name(&entry, reservation).await?;
                     }
@@ -239,12 +247,25 @@ impl Streams {
                 break;
             }
             // The tombstone comes first, so that a crash in between cannot leak the stream's data.
-            self.write_tombstone(&entry).await?;
+            self.write_tombstone(&StreamEntry { was_named: true, ..entry }).await?;
             if self.stores.meta.delete_if(&key_of(name), stored.version).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Deletes the logs of the dropped streams that had this `name`, so that no append to one can succeed.
+    async fn remove_former_logs(&self, name: &str) -> Result<(), Failure> {
+        for stored in self.stores.meta.list(DROPPED_PREFIX).await?.values() {
+            let former: StreamEntry = decode(&stored.value)?;
+            let is_former = former.was_named && former.name == name && former.definition.topic.is_none();
+            // A drop may have written its tombstone and then failed.
+            if is_former && self.stores.entry_named(name).await?.is_none_or(|named| named.id != former.id) {
+                self.logs()?.backend().remove(&Topic::of(&former).name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The streams that have a tombstone: those that were dropped, and those whose creation may not have finished.
@@ -365,14 +386,19 @@ impl Streams {
         let stream = match open.get(&entry.id) {
             Some(known) if known.revision() >= entry.revision => return Ok(known.clone()),
             Some(known) => known.revised(entry)?,
-            None => Stream::open(entry, self.stores.clone(), self.logs()?)?,
+            // The stream is well, and other nodes can serve it.
+            None => Stream::open(
+                entry,
+                self.stores.clone(),
+                self.logs().map_err(|why| Failure::Transient(why.to_string()))?,
+            )?,
         };
         Ok(open.entry(stream.id()).insert_entry(Arc::new(stream)).get().clone())
     }
 
     fn logs(&self) -> Result<&Logs, Failure> {
         let why = "the embedded log serves one machine only: for streams in this cluster, start its nodes with --kafka";
-        self.logs.as_ref().ok_or_else(|| Failure::Permanent(why.to_owned()))
+        self.logs.get().ok_or_else(|| Failure::Permanent(why.to_owned()))
     }
 }
 

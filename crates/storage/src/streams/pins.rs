@@ -4,6 +4,7 @@
 //! atomically. A floor is raised only as far as the pins allow, and before any page below it is deleted. A pin is
 //! accepted only at or above the floor.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::stream::{
@@ -13,6 +14,7 @@ use firstlight_model::{Failure, JobId};
 use futures::future::try_join_all;
 
 use super::{Stream, decode, encode, update};
+use crate::retry::retry_transient;
 
 /// The most pages that one call deletes.
 const PAGES_AT_ONCE: u64 = 1024;
@@ -27,7 +29,38 @@ pub struct Start {
     pub complete_from: Micros,
 }
 
+/// One submit's share in a pin. It is withdrawn when this is dropped, unless the job may exist.
+pub struct TentativePin {
+    stream: Arc<Stream>,
+    holder: JobId,
+    submit: u64,
+    /// Whether this submit may have stored the job's plan.
+    pub is_kept: bool,
+}
+
+impl Drop for TentativePin {
+    fn drop(&mut self) {
+        let (stream, holder, submit) = (self.stream.clone(), self.holder, self.submit);
+        if !self.is_kept {
+            // If this fails, the pin is collected as abandoned.
+            let withdraw =
+                async move { retry_transient(|| stream.edit_pins(|pins| pins.withdraw(holder, submit))).await };
+            self.stream.stores.runtime.spawn(withdraw);
+        }
+    }
+}
+
 impl Stream {
+    /// Pins all that is left, for a submit that may not start its job.
+    pub async fn pin_tentatively(self: &Arc<Self>, holder: JobId) -> Result<TentativePin, Failure> {
+        let pin = TentativePin { stream: self.clone(), holder, submit: rand::random(), is_kept: false };
+        let hold = |pins: &mut Pins| {
+            pins.note_submit(holder, pin.submit);
+            pins.hold_all(holder);
+        };
+        self.edit_pins(hold).await.map(|()| pin)
+    }
+
     /// Pins the latest start from which a query sees every record that is on time and not before `time`.
     pub async fn pin_from(&self, holder: JobId, name: Option<&str>, time: Micros) -> Result<Start, Failure> {
         // Pin all that is left while searching, but never lower an existing pin: a query that was submitted twice may
@@ -124,7 +157,7 @@ impl Stream {
     }
 
     /// Binary search for the position before the first decision from `floor` on that `is_past`, or else after the last.
-    async fn search(
+    pub(super) async fn search(
         &self,
         partition: u32,
         floor: u64,

@@ -1,7 +1,10 @@
 //! Tells a range of a topic that was compacted from one that was written anew, by comparing it with the stream's table.
 //!
 //! Invariant: a range is a remnant only if it still has a record of its chunk, and no other record. A log loses only its
-//! end, so that survivor shows that nothing before it was replaced either. A range with no record shows nothing.
+//! end, so that survivor shows that nothing before it was replaced either. For an empty range, the last survivor before it decides.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::compute::cast;
@@ -12,6 +15,8 @@ use firstlight_model::Failure;
 use firstlight_model::stream::{Decision, Decoding, MessageFormat};
 
 use super::{ChunkBuilder, Stream};
+
+const READ_TIME: Duration = Duration::from_secs(3);
 
 /// What a range holds, if that is no longer its whole chunk.
 pub(super) enum Remains {
@@ -48,6 +53,52 @@ impl Stream {
             Ok(false) => different,
             Err(_) => Remains::Unknown,
         })
+    }
+
+    /// Whether the range of `last` has no message at all, and nothing between the log's `first` offset and it was replaced.
+    pub(super) fn was_compacted_away(&self, partition: u32, last: &Decision, first: u64) -> Result<bool, Failure> {
+        let check = || match self.last_message_in(partition, first..last.to.offset)? {
+            None => Ok(true),
+            Some(offset) => Ok(offset < last.from.offset && self.has_survivor_around(partition, offset)?),
+        };
+        match check() {
+            Err(Failure::Permanent(_lost)) => Ok(false),
+            checked => checked,
+        }
+    }
+
+    /// Searches backwards by doubling steps, so it reads no more messages than there are empty offsets after the last.
+    fn last_message_in(&self, partition: u32, mut offsets: Range<u64>) -> Result<Option<u64>, Failure> {
+        let (mut step, mut found) = (1024, None);
+        while found.is_none() && !offsets.is_empty() {
+            let start = offsets.end.saturating_sub(step).max(offsets.start);
+            let (mut reader, mut reached) = (self.log(partition).uncommitted_reader(start)?, start);
+            while reached < offsets.end {
+                let next = reader.read(Instant::now() + READ_TIME, offsets.end, &mut |message| {
+                    found = Some(message.offset);
+                    Ok(true)
+                })?;
+                if std::mem::replace(&mut reached, next) == next {
+                    return Err(self.log_is_silent());
+                }
+            }
+            (offsets.end, step) = (start, 2 * step);
+        }
+        Ok(found)
+    }
+
+    /// Whether the chunk that covers `offset` still has some of its records, and no others.
+    fn has_survivor_around(&self, partition: u32, offset: u64) -> Result<bool, Failure> {
+        let mut covering = self.stores.runtime.block_on(async {
+            let floor = self.pins().await?.floors[partition as usize];
+            let seq = self.search(partition, floor, |decision| decision.to.offset > offset).await?.seq;
+            self.decisions(partition, seq..seq + 1).await
+        })?;
+        let is_usable = |it: &Decision| it.from.offset <= offset && it.from.counts != it.to.counts && it.loss.is_none();
+        let Some(decision) = covering.pop().filter(is_usable) else { return Ok(false) };
+        let (decided, mut reader) = (self.as_decided(&decision)?, self.log(partition).reader(decision.from.offset)?);
+        let held = decided.read_range(partition, &mut *reader, &decision)?;
+        Ok(matches!(decided.remains(partition, &decision, held)?, Remains::Remnant))
     }
 }
 

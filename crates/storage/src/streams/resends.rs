@@ -7,11 +7,11 @@
 //! the first with that key, any try that is still on its way is left out as a conflict.
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{BatchId, Ingested, KeySearch, MIN_TIME, Micros, Rejection, Revision};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use firstlight_model::stream::{BatchId, Ingested, KeySearch, LostKeys, MIN_TIME, Micros, Rejection, Revision};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::{FIXED_BYTES_MAX, REJECTED_LINES_MAX, line_count, records_max, records_of};
-use super::{Batch, PlacedBatch, Stream};
+use super::{Batch, BatchKey, PlacedBatch, Stream};
 use crate::tables::{JsonColumns, parse_nested_schema};
 
 /// The digest of every placeholder's body.
@@ -41,20 +41,19 @@ impl Stream {
     }
 
     /// The placeholder for `lines` that are too large. `None` if no earlier try can have been stored.
-    pub fn placeholder(&self, key: &[u8], arrival: Micros, lines: &[u8]) -> Result<Option<Batch>, Failure> {
+    pub fn placeholder(&self, key: BatchKey, arrival: Micros, lines: &[u8]) -> Result<Option<Batch>, Failure> {
         let first = &self.entry.as_of(0).definition.schema;
-        if key.is_empty() || !self.has_gained_columns() || line_count(lines) > records_max(&parse_nested_schema(first)?)
-        {
+        if !self.has_gained_columns() || line_count(lines) > records_max(&parse_nested_schema(first)?) {
             return Ok(None);
         }
-        self.empty_batch(BatchId { key: xxh3_128(key), body: PLACEHOLDER_BODY }, true, arrival).map(Some)
+        self.empty_batch(key.with_body(PLACEHOLDER_BODY), true, arrival).map(Some)
     }
 
     /// The batch that took the key of a `later` one, whose decision this node must have seen, and the revision that decided it.
     pub async fn first_with_key(&self, later: PlacedBatch) -> Result<(BatchId, Revision), Failure> {
         let decided = self.state_of(later.partition).view.progress.borrow().position.seq;
         let KeySearch::Found(first, revision) =
-            self.find_key(later.partition, later.batch.key, MIN_TIME, decided).await?
+            self.find_key(later.partition, later.batch, MIN_TIME, decided, LostKeys::default()).await?
         else {
             let why = format!("cannot find what became of a batch of the stream {}; send it again", self.name());
             return Err(Failure::Transient(why));

@@ -105,6 +105,7 @@ impl Stream {
             let Some(offset) = progress.offset_to_resume_at(first..held_end) else { return Ok(None) };
             let (salvaged, batches) = Salvage::recount(self.clone(), partition, head, tabled, clock)?;
             is_break = progress.account(&mut decision, salvaged, &batches);
+            decision.lost_keys = Salvage::lost_keys(self.clone(), partition, head, tabled, clock)?;
             runtime.block_on(self.pad_log(partition, offset.saturating_sub(end)))?;
             self.append_strays(partition, head, tabled, first..end)?;
             offset

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 use firstlight_model::stream::salvage::SalvageFilter;
-use firstlight_model::stream::{BatchId, Decision, Head, Micros, PAGE_DECISIONS, Position};
+use firstlight_model::stream::{BatchId, Decision, Head, KeySet, LostKeys, Micros, PAGE_DECISIONS, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{ChunkBuilder, ChunkRows, Stream, TableWriter, decode, encode};
@@ -28,7 +28,9 @@ pub struct Salvage {
     filter: SalvageFilter,
     /// The batches that it has taken and not yet noted, and whose senders may send them again, with their offsets.
     taken: Vec<(u64, BatchId)>,
-    /// Where they are noted.
+    /// The other batches that it has taken since then.
+    keyless: Vec<BatchId>,
+    /// Where the notes are.
     notes_folder: String,
     /// The epoch of the table's writer.
     epoch: u64,
@@ -62,14 +64,48 @@ impl Salvage {
     ) -> Result<(Position, Vec<BatchId>), Failure> {
         let mut batches = noted_batches(&stream, partition, head, tabled.offset)?;
         let start = Position { watermark: tabled.watermark, ..head.position };
-        let (mut salvage, mut reached) = (Salvage::new(stream.clone(), partition, head, start, &[])?, start.offset);
-        while salvage.next_before(tabled.offset, clock)?.is_some() {
-            if std::mem::replace(&mut reached, salvage.position.offset) == salvage.position.offset {
-                return Err(stream.log_is_silent());
-            }
-        }
+        let salvage = Salvage::read_again(stream, partition, head, start, tabled.offset, clock)?;
         batches.extend(salvage.taken.into_iter().map(|(_, batch)| batch));
         Ok((salvage.position, batches))
+    }
+
+    /// The batches that were decided and are not in a table that has got to `tabled`. The notes and the log each show
+    /// what was salvaged, so either may have been lost since.
+    pub(super) fn lost_keys(
+        stream: Arc<Stream>,
+        partition: u32,
+        head: &Head,
+        tabled: Position,
+        clock: Micros,
+    ) -> Result<LostKeys, Failure> {
+        let first_seq = tabled.seq.max(head.resumption.as_ref().map_or(0, |resumption| resumption.to.seq));
+        let mut untabled = remembered_decisions(&stream, partition, head, tabled)?;
+        untabled.retain(|decision| decision.from.seq >= first_seq);
+        untabled.sort_by_key(|decision| decision.from.seq);
+        let Some(first) = untabled.first() else { return Ok(LostKeys::default()) };
+        let noted = noted_batches(&stream, partition, head, tabled.offset)?;
+        let Salvage { taken, keyless, .. } =
+            Salvage::read_again(stream, partition, head, first.from, tabled.offset, clock)?;
+        let saved = KeySet::from_iter(taken.into_iter().map(|(_, batch)| batch).chain(keyless).chain(noted));
+        Ok(LostKeys::among(untabled.iter().map(|decision| (decision.from.seq, &decision.keys[..])), &saved))
+    }
+
+    /// A salvage that has read from `start` to the offset `end`, and stored nothing.
+    fn read_again(
+        stream: Arc<Stream>,
+        partition: u32,
+        head: &Head,
+        start: Position,
+        end: u64,
+        clock: Micros,
+    ) -> Result<Salvage, Failure> {
+        let (mut salvage, mut reached) = (Salvage::new(stream, partition, head, start, &[])?, start.offset);
+        while salvage.next_before(end, clock)?.is_some() {
+            if std::mem::replace(&mut reached, salvage.position.offset) == salvage.position.offset {
+                return Err(salvage.stream.log_is_silent());
+            }
+        }
+        Ok(salvage)
     }
 
     fn new(
@@ -87,6 +123,7 @@ impl Salvage {
             notes_folder: notes_folder(&stream, partition, head),
             epoch: 0,
             taken: Vec::new(),
+            keyless: Vec::new(),
             stream,
             partition,
         })
@@ -95,6 +132,7 @@ impl Salvage {
     /// The next rows, and the position after them. `None` if the log has no more for now.
     pub fn next(&mut self, clock: Micros) -> Result<Option<(ChunkRows, Position)>, Failure> {
         let (first, next) = (self.position.offset, self.next_before(u64::MAX, clock)?);
+        self.keyless.clear();
         // Even a note without batches overrules earlier writers' notes.
         if self.position.offset > first {
             let (stores, epoch) = (&self.stream.stores, self.epoch);
@@ -106,7 +144,7 @@ impl Salvage {
     }
 
     fn next_before(&mut self, limit: u64, clock: Micros) -> Result<Option<(ChunkRows, Position)>, Failure> {
-        let Salvage { stream, partition, tabled_offset, position, filter, taken, .. } = self;
+        let Salvage { stream, partition, tabled_offset, position, filter, taken, keyless, .. } = self;
         let (log, mut builder) = (stream.log(*partition), ChunkBuilder::new(stream));
         let (first, end) = stream.stores.runtime.block_on(log.bounds())?;
         let end = end.min(limit);
@@ -118,7 +156,8 @@ impl Salvage {
             let batch = stream.key_of(&message).map(|(batch, _)| batch);
             if filter.admit(message.offset, batch) && message.offset >= *tabled_offset {
                 match builder.push(&message) {
-                    Ok(()) => taken.extend(batch.filter(|_| message.awaits_verdict()).map(|it| (message.offset, it))),
+                    Ok(()) if message.awaits_verdict() => taken.extend(batch.map(|it| (message.offset, it))),
+                    Ok(()) => keyless.extend(batch),
                     Err(Failure::Permanent(why)) => builder.note_loss(message.offset, why),
                     Err(failure) => return Err(failure),
                 }

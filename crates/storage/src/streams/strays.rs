@@ -2,13 +2,12 @@
 //!
 //! Invariant: a stray is appended again with its key, so it counts once however often it is copied or resent.
 
-use std::collections::HashSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_model::stream::{BatchId, Head, Position};
+use firstlight_model::stream::{BatchId, Head, KeySet, Position};
 
 use super::Stream;
 use super::salvage::remembered_decisions;
@@ -27,7 +26,7 @@ impl Stream {
     ) -> Result<(), Failure> {
         let mut decisions = remembered_decisions(self, partition, head, tabled)?;
         let batches = decisions.iter().flat_map(|it| it.keys.iter().chain(&it.duplicate_batches));
-        let mut known: HashSet<u128> = batches.chain([&BatchId::NOTICE]).map(|batch| batch.key).collect();
+        let mut known: KeySet = batches.chain([&BatchId::NOTICE]).copied().collect();
         // The last resumption has dealt with what came before it, and does not list all that it salvaged.
         let first_seq = head.resumption.as_ref().map_or(0, |resumption| resumption.to.seq);
         decisions.retain(|decision| (first_seq..tabled.seq).contains(&decision.from.seq));
@@ -40,7 +39,7 @@ impl Stream {
             let from = next;
             let read = log.reader(from)?.read(Instant::now() + READ_TIME, end, &mut |message| {
                 if let Some((batch, _)) = self.key_of(&message)
-                    && known.insert(batch.key)
+                    && known.insert(batch)
                     && passed().any(|offsets| offsets.contains(&message.offset))
                 {
                     self.stores.runtime.block_on(log.append(Bytes::copy_from_slice(message.payload)))?;

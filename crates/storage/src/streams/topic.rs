@@ -142,6 +142,7 @@ impl Stream {
         match held.map_or(Ok(Remains::Unknown), |held| decided.remains(partition, last, held)) {
             Ok(Remains::Remnant) => Ok(None),
             Ok(Remains::Unknown) | Err(_) if may_be_compacted => Ok(None),
+            Ok(Remains::Unknown) if self.was_compacted_away(partition, last, first)? => Ok(None),
             Err(failure) => Err(failure),
             Ok(_) => Ok(is_held(last, bounds()?).then(|| format!("{why}. {RESUME_ADVICE}"))),
         }

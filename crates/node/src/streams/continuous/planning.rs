@@ -9,7 +9,7 @@ use firstlight_model::stream::{MIN_TIME, micros};
 use firstlight_model::{Continuous, Failure, JobId, Plan, Scan, Since, Source, TargetFrontier, Windowing};
 use firstlight_protocol::Ending;
 use firstlight_sql::{Tables, WindowCall};
-use firstlight_storage::streams::Stream;
+use firstlight_storage::streams::{Stream, TentativePin};
 
 use super::ContinuousPlanner;
 use super::names::{job_behind, job_named};
@@ -61,15 +61,12 @@ impl ContinuousPlanner {
     }
 
     /// Makes `plan` continuous, and pins the stream's history from where the job will start.
-    ///
-    /// If the submit fails later, it must leave the pin to garbage collection: another submit with the same idempotency
-    /// key may have started the job.
     pub(crate) async fn make_continuous(
         &self,
         wanted: WindowRequest,
         job: JobId,
         mut plan: Plan,
-    ) -> Result<Plan, Failure> {
+    ) -> Result<(Plan, TentativePin), Failure> {
         let WindowRequest { stream, windowing } = wanted;
         let options = &plan.options;
         if options.blocking || options.receipt || options.until_error.is_some() || options.output.is_some() {
@@ -94,6 +91,7 @@ impl ContinuousPlanner {
         };
         let mut first_open = windowing.first_open_at(time.unwrap_or(MIN_TIME));
         let first_start = windowing.bounds(first_open).start;
+        let pin = stream.pin_tentatively(job).await?;
         let start = stream.pin_from(job, options.name.as_deref(), first_start).await?;
         // The history does not reach back that far. Skip to the first complete window, or refuse if the user asked for
         // a specific time.
@@ -136,7 +134,7 @@ impl ContinuousPlanner {
             precedes_stream,
             previous: None,
         });
-        Ok(plan)
+        Ok((plan, pin))
     }
 
     /// If the last job of this name failed, over the same windows, where it stopped. The new job numbers its windows on

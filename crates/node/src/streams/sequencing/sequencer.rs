@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 use firstlight_model::stream::{Admission, BatchId, Fingerprint, Head, KeySearch, Micros, Position};
-use firstlight_protocol::{NextStep, Probe, Sequencer};
+use firstlight_protocol::{CLOCK_TOLERANCE, NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Continuity, Message, PlacedBatch, Reader, TopicChange};
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -62,8 +62,18 @@ fn admit(
     batch: BatchId,
     arrival: Micros,
 ) -> Result<Admission, Failure> {
+    for seq in sequencer.must_search_in(batch) {
+        let decisions = owned.wait(owned.stream.decisions(owned.partition, seq..seq + 1))?;
+        let shares_key = |first: &BatchId| first.shares_key_with(batch);
+        let found = decisions.iter().flat_map(|it| it.keys_without(sequencer.lost_keys())).find(shares_key);
+        if let Some(first) = found {
+            sequencer.on_key_found(first);
+            break;
+        }
+    }
     if let Some(since) = sequencer.must_search_since(batch, arrival) {
-        match owned.wait(owned.stream.find_key(owned.partition, batch.key, since, sequencer.head().keys_from))? {
+        let (end, lost) = (sequencer.head().keys_from, sequencer.lost_keys().clone());
+        match owned.wait(owned.stream.find_key(owned.partition, batch, since, end, lost))? {
             KeySearch::Found(first, _) => sequencer.on_key_found(first),
             KeySearch::Inconclusive if message.awaits_verdict() => {
                 let clock = owned.wait(owned.node.cluster_clock.now())?;
@@ -73,6 +83,21 @@ fn admit(
         }
     }
     Ok(sequencer.admit(message.offset, batch, arrival))
+}
+
+/// The time at which to decide a chunk. An existing topic's records are `future` by this time, so it is checked first.
+fn clock_for(owned: &OwnedPartition, chunk: &mut ChunkBuilder) -> Result<Micros, Failure> {
+    let cluster_clock = &owned.node.cluster_clock;
+    let clock = owned.wait(cluster_clock.now())?;
+    if !(owned.stream.rules().is_external && chunk.depends_on_clock(clock..Micros::MAX)?) {
+        return Ok(clock);
+    }
+    let (latest, clock) = (owned.wait(cluster_clock.latest_at(Instant::now()))?, owned.wait(cluster_clock.now())?);
+    if latest > clock + CLOCK_TOLERANCE && chunk.depends_on_clock(clock..latest)? {
+        let why = "the nodes' and the shared store's clocks disagree on whether a record is future: set the time on their machines";
+        return Err(Failure::Transient(why.to_owned()));
+    }
+    Ok(clock)
 }
 
 /// The heads of the stream's other partitions. One that has had no sequencer gets a head that has never caught up.
@@ -250,7 +275,7 @@ impl SequencerDriver<'_> {
             self.reader = None;
         }
 
-        let clock = owned.wait(node.cluster_clock.now())?;
+        let clock = clock_for(owned, &mut builder)?;
         let is_alone = stream.partitions() == 1 && !stream.rules().is_external;
         if is_alone && sequencer.is_unsettled() {
             let (times, is_full) = (builder.times_so_far(position, clock)?, builder.is_full() || sequencer.is_full());

@@ -46,17 +46,13 @@ impl Survey {
             return Ok(());
         }
         let mut reader = self.reader.take().map_or_else(|| log.reader(history.surveyed), Ok)?;
-        let mut is_broker_time = false;
         let read = reader.read(Instant::now() + STEP_PERIOD, history.end, &mut |message| {
             if let Some(Stamp::Producer(time) | Stamp::Broker(time)) = message.stamp {
                 history.note(message.offset, time);
             }
-            is_broker_time = matches!(message.stamp, Some(Stamp::Broker(_)));
-            Ok(!is_broker_time)
+            Ok(true)
         });
         let surveyed = match read {
-            // A broker's timestamps are in the order of arrival, so the rest need not be read twice.
-            Ok(_) if is_broker_time => history.end,
             Ok(offset) => {
                 self.reader = Some(reader);
                 offset

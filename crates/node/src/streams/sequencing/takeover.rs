@@ -3,13 +3,12 @@
 //!
 //! Invariant: a head's revision never falls, and passes that of a resumption only in the write that carries it out.
 
-use std::sync::Arc;
-
 use firstlight_model::Failure;
 use firstlight_model::stream::{Decision, Head, PAGE_DECISIONS, Position};
 use firstlight_protocol::Sequencer;
 use firstlight_storage::meta::Version;
-use futures::{StreamExt, TryStreamExt};
+use futures::FutureExt;
+use futures::future::try_join_all;
 
 use super::partition::OwnedPartition;
 
@@ -25,13 +24,14 @@ pub(super) fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), 
         })
     };
     let (mut head, mut version) = owned.wait(read_head(owned))?;
+    owned.wait(owned.node.cluster_clock.catch_up_with(head.caught_up).map(Ok))?;
     if stream.must_resume(&head) {
         version = Some(store(&head, version)?);
         resume(owned, &mut head)?;
     }
     (head.revision, head.partitions) = (stream.revision(), stream.partitions());
     let mut version = store(&head, version)?;
-    let pages = match owned.wait(pages_with_keys(owned, &head)) {
+    let sequencer = match recall(owned, &head) {
         // Without those keys, a batch that is sent again could count twice.
         Err(Failure::Permanent(why)) => {
             let why = format!(
@@ -41,11 +41,11 @@ pub(super) fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), 
             tracing::error!(stream = stream.name(), partition, why, "the partition has stopped");
             head.halted.get_or_insert(why);
             version = store(&head, Some(version))?;
-            Vec::new()
+            Sequencer::resume(stream.rules(), head, [].iter())
         }
-        pages => pages?,
+        sequencer => sequencer?,
     };
-    Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
+    Ok((sequencer, version))
 }
 
 /// The partition's head with this node as its sequencer, if it may take over.
@@ -80,13 +80,13 @@ fn resume(owned: &OwnedPartition, head: &mut Head) -> Result<(), Failure> {
         return Ok(());
     };
     if let Some(loss) = &mut decision.loss {
-        match owned.wait(pages_with_keys(owned, head)) {
+        match recall(owned, head) {
             Err(Failure::Permanent(_)) => {
                 head.keys_from = head.page.first().map_or(head.position.seq, |first| first.from.seq);
                 loss.is_break = true;
                 loss.what += ". A batch from before it stopped may count twice if it is sent again";
             }
-            pages => _ = pages?,
+            recalled => _ = recalled?,
         }
         tracing::warn!(stream = stream.name(), what = loss.what, "the partition is resumed");
     }
@@ -94,14 +94,18 @@ fn resume(owned: &OwnedPartition, head: &mut Head) -> Result<(), Failure> {
     Ok(())
 }
 
-/// The pages of decisions whose idempotency keys are still remembered, so that resends are still recognised.
-async fn pages_with_keys(owned: &OwnedPartition, head: &Head) -> Result<Vec<Arc<[Decision]>>, Failure> {
+/// A sequencer at `head` that knows the idempotency keys of the earlier pages. An hour's pages may not fit in memory.
+fn recall(owned: &OwnedPartition, head: &Head) -> Result<Sequencer, Failure> {
     let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
-    let read_pages = || {
-        let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
-        pages.map(|page| owned.stream.page(owned.partition, page)).buffered(PAGES_AT_ONCE).try_collect()
+    let numbers = Vec::from_iter(head.keys_from / PAGE_DECISIONS..last_page);
+    let read = |numbers: &[u64]| {
+        let read_pages = || try_join_all(numbers.iter().map(|&page| owned.stream.page(owned.partition, page)));
+        owned.wait(owned.node.rollback_detector.read_from_real_store(read_pages))
     };
-    owned.node.rollback_detector.read_from_real_store(read_pages).await
+    let mut outcome = Ok(());
+    let pages = numbers.chunks(PAGES_AT_ONCE).map(read).map_while(|it| it.map_err(|why| outcome = Err(why)).ok());
+    let sequencer = Sequencer::resume_from_pages(owned.stream.rules(), head.clone(), pages.flatten());
+    outcome.map(|()| sequencer)
 }
 
 /// The last decision that has any record, and then the first of the empty ones that follow it, if their pages are kept.

@@ -35,7 +35,7 @@ fn a_copy_that_a_frozen_node_appends_after_its_key_has_expired_does_not_count_ag
                 world.run_healthy(SECOND);
             }
             assert_eq!(world.replay().len(), 2);
-            let fresh = BatchId { key: 0, body: 0 };
+            let fresh = BatchId { key: 0, body: 0, user: 1 };
             assert_eq!(world.lives[0].sequencer.must_search_since(fresh, world.now - 60 * SECOND), None);
         }
     }
@@ -44,7 +44,7 @@ fn a_copy_that_a_frozen_node_appends_after_its_key_has_expired_does_not_count_ag
 #[test]
 fn keys_that_expired_while_the_clock_was_ahead_are_searched_for_during_an_hour() {
     let mut keys = Keys::default();
-    let [first, ahead, fresh] = [1, 2, 3].map(|key| BatchId { key, body: 0 });
+    let [first, ahead, fresh] = [1, 2, 3].map(|key| BatchId { key, body: 0, user: 1 });
     for (seq, (batch, clock)) in (0..).zip([(first, START), (ahead, START + 24 * HOUR), (fresh, START + SECOND)]) {
         keys.insert(batch, clock);
         keys.decide(seq, clock);
@@ -54,9 +54,24 @@ fn keys_that_expired_while_the_clock_was_ahead_are_searched_for_during_an_hour()
 }
 
 #[test]
+fn an_evicted_key_leads_to_its_decision_until_it_expires() {
+    let (mut keys, batch) = (Keys::default(), |key, user| BatchId { key, body: 0, user });
+    for seq in 0..crate::sequencer::keys::REMEMBERED_MAX as u64 / 500 + 3 {
+        let user = if seq == 0 { BatchId::ANY_USER } else { 1 };
+        (0..500).for_each(|at| _ = keys.insert(batch(u128::from(seq) * 500 + at, user), START));
+        keys.decide(seq, START);
+    }
+    let found = [batch(7, 2), batch(507, 1), batch(507, 2)].map(|batch| keys.evicted_to(batch));
+    assert_eq!((found, keys.first_seq()), ([vec![0], vec![1], vec![]], Some(0)));
+    keys.note_drained(START + 2 * HOUR);
+    keys.decide(2000, START + 2 * HOUR);
+    assert_eq!((keys.evicted_to(batch(507, 1)), keys.first_seq()), (vec![], None));
+}
+
+#[test]
 fn an_overdue_batch_that_cannot_be_checked_is_left_out() {
     let mut sequencer = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
-    let (keyed, now) = (BatchId { key: 1, body: 1 }, START + 24 * HOUR);
+    let (keyed, now) = (BatchId { key: 1, body: 1, user: 1 }, START + 24 * HOUR);
     assert_eq!(sequencer.admit_unchecked(0, keyed, START, now), Admission::Conflict);
     assert!(!sequencer.are_admissions_final());
     // The key of the batch that was left out is still free, for the sender to send it again.
@@ -69,7 +84,7 @@ fn an_overdue_batch_that_cannot_be_checked_is_left_out() {
 /// The date was a day ahead, and has been set back. The sequencer dies before it stores its decision on a fresh batch.
 #[test]
 fn no_sender_is_told_early_of_a_batch_that_a_successor_could_leave_out() {
-    let (batch, ahead) = (BatchId { key: 1, body: 1 }, START + 24 * HOUR);
+    let (batch, ahead) = (BatchId { key: 1, body: 1, user: 1 }, START + 24 * HOUR);
     let start = Head::start(ME, 0);
     let heads = [
         (Head { caught_up: START, ..start.clone() }, false),
@@ -84,7 +99,7 @@ fn no_sender_is_told_early_of_a_batch_that_a_successor_could_leave_out() {
     }
     // A successor may end a chunk between these two, and so age its keys by the first.
     let mut first = Sequencer::resume(RULES, start, [].iter());
-    first.admit(0, BatchId { key: 2, body: 2 }, ahead);
+    first.admit(0, BatchId { key: 2, body: 2, user: 1 }, ahead);
     first.admit(1, batch, START);
     assert!(!first.are_admissions_final());
 }

@@ -95,7 +95,7 @@ impl World {
         let mut position = sequencer.head().position;
         let (mut offset, mut times) = (position.offset, EventTimes::default());
         for batch in self.log.iter().skip(offset as usize).take(shown) {
-            let id = BatchId { key: batch.key, body: 0 };
+            let id = BatchId { key: batch.key, body: 0, user: 1 };
             if let Some(since) = sequencer.must_search_since(id, batch.arrival) {
                 let expired = self.decisions.iter().take(sequencer.head().keys_from as usize).rev();
                 if expired.take_while(|decision| decision.clock >= since).any(|decision| decision.keys.contains(&id)) {

@@ -17,7 +17,7 @@ use firstlight_gate::{Gate, Outcome, Priority, Repeat, Request, Settings};
 use firstlight_model::Failure;
 use firstlight_model::stream::Micros;
 use parking_lot::Mutex;
-use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::admin::{AdminClient, AdminOptions, ConfigResource, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::config::FromClientConfigAndContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -36,6 +36,15 @@ use crate::retry;
 
 /// The longest that a call waits for the brokers.
 const DEADLINE: Duration = Duration::from_secs(5);
+
+/// A message of over this size may time out just because the link is slow.
+const LARGE_BYTES: usize = 256 << 10;
+
+/// The most time that such a message gets.
+const PATIENT_DEADLINE: Duration = Duration::from_secs(300);
+
+/// The slowest link that is allowed for.
+const SLOW_LINK_BYTES_PER_SECOND: usize = 64 << 10;
 
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(50);
 
@@ -81,6 +90,8 @@ pub(in crate::streams) struct Kafka {
     registry: Option<SchemaRegistry>,
     brokers: String,
     producer: OnDemand<FutureProducer<Login>>,
+    /// A producer has one timeout for all its messages. This one has the large ones.
+    patient_producer: OnDemand<FutureProducer<Login>>,
     admin: OnDemand<Admin>,
 }
 
@@ -88,7 +99,8 @@ impl Kafka {
     pub(super) fn open(brokers: &[String], properties: &str) -> Result<Kafka, Failure> {
         let brokers = brokers.join(",");
         let KafkaSettings { config, login, registry } = KafkaSettings::parse(&brokers, properties)?;
-        Ok(Kafka { config, login, registry, brokers, producer: Arc::default(), admin: Arc::default() })
+        let (producer, patient_producer, admin) = Default::default();
+        Ok(Kafka { config, login, registry, brokers, producer, patient_producer, admin })
     }
 
     /// The client in `slot`, which is first created with these `settings` if there is none.
@@ -107,10 +119,15 @@ impl Kafka {
         Ok(slot.insert((Arc::new(client), Instant::now())).0.clone())
     }
 
-    fn producer(&self) -> Result<Arc<FutureProducer<Login>>, Failure> {
-        self.client(&self.producer, |config| {
+    fn producer(&self, is_patient: bool) -> Result<Arc<FutureProducer<Login>>, Failure> {
+        let (slot, timeout) =
+            if is_patient { (&self.patient_producer, PATIENT_DEADLINE) } else { (&self.producer, DEADLINE) };
+        self.client(slot, |config| {
             config.set("acks", "all").set("linger.ms", "2").set("message.max.bytes", FRAMED_BYTES_MAX.to_string());
-            config.set("message.timeout.ms", DEADLINE.as_millis().to_string())
+            if is_patient {
+                config.set("socket.timeout.ms", timeout.as_millis().to_string());
+            }
+            config.set("message.timeout.ms", timeout.as_millis().to_string())
         })
     }
 
@@ -130,6 +147,7 @@ impl Kafka {
     /// Builds a transient failure, and replaces the clients unless they were created only recently.
     fn failed(&self, verb: &str, topic: &str, why: impl Display) -> Failure {
         retire(&self.producer);
+        retire(&self.patient_producer);
         retire(&self.admin);
         Failure::Transient(format!(
             "cannot {verb} the topic {topic} in Kafka at {}: {why}; if this lasts, check the brokers and credentials",
@@ -170,12 +188,28 @@ impl Kafka {
         Ok(outcome.and_then(Result::err).map(|(_, code)| code))
     }
 
-    async fn warnings_of(&self, name: &str, replicas: usize) -> Result<Vec<String>, Failure> {
+    /// A topic's settings, unless Kafka refuses to show them.
+    async fn settings_of(&self, name: &str) -> Result<Option<ConfigResource>, Failure> {
         let described =
             self.admin(name).await?.describe_configs(&[ResourceSpecifier::Topic(name)], &admin_timeouts()).await;
         let settings = described.map_err(|error| self.failed("describe", name, error))?.pop().and_then(Result::ok);
         // The wrapper reports a refusal as a topic that has no settings.
-        let Some(settings) = settings.filter(|settings| !settings.entries.is_empty()) else {
+        Ok(settings.filter(|settings| !settings.entries.is_empty()))
+    }
+
+    /// The most that a topic takes at once, if Kafka says.
+    pub(super) async fn message_bytes_max(&self, name: &str) -> Result<Option<usize>, Failure> {
+        Ok(self.settings_of(name).await?.and_then(|it| it.get("max.message.bytes")?.value.as_ref()?.parse().ok()))
+    }
+
+    /// The first offset of a partition, and the one after its last.
+    pub(super) async fn bounds_of(&self, name: &str, partition: i32) -> Result<(u64, u64), Failure> {
+        let asking = move |admin: &Admin, topic: &str| admin.inner().fetch_watermarks(topic, partition, DEADLINE);
+        self.ask(name, asking).await.map(|(first, end)| (first as u64, end as u64))
+    }
+
+    async fn warnings_of(&self, name: &str, replicas: usize) -> Result<Vec<String>, Failure> {
+        let Some(settings) = self.settings_of(name).await? else {
             return Ok(vec![format!("the settings of the topic {name} cannot be read, and may lose records")]);
         };
         let value = |key| settings.get(key).and_then(|entry| entry.value.as_deref()).unwrap_or_default();
@@ -308,6 +342,12 @@ impl Partition {
         Ok(())
     }
 
+    fn reader_at_level(&self, offset: u64, isolation: &str) -> Result<Box<dyn Reader>, Failure> {
+        let reader = consumer_of(self.kafka.config.clone(), self.kafka.login.clone(), isolation)
+            .and_then(|consumer| KafkaReader::open(consumer, &self.topic.name, self.number, offset, self.clone()));
+        Ok(Box::new(reader.map_err(|error| self.kafka.failed("read", &self.topic.name, error))?))
+    }
+
     /// Appends a message once the gate admits it. librdkafka resends it if the leader moves, and nothing here does.
     async fn produce(&self, priority: Priority, payload: &[u8]) -> Result<u64, Failure> {
         let request = Request { urgency: priority.into(), bytes: payload.len() as u64, repeat: Repeat::Never };
@@ -315,15 +355,37 @@ impl Partition {
             let Partition { kafka, topic, .. } = self;
             Failure::Transient(format!("Kafka at {} is too busy to take more for {}", kafka.brokers, topic.name))
         };
-        let attempt = |_| async { self.send(payload).await.map_or_else(Outcome::Failed, Outcome::Answered) };
+        let is_large = payload.len() > LARGE_BYTES;
+        let attempt = |_| async {
+            let sent = if is_large { self.send_patiently(payload).await } else { self.send(payload, false).await };
+            sent.map_or_else(Outcome::Failed, Outcome::Answered)
+        };
+        let deadline = DEADLINE + if is_large { PATIENT_DEADLINE } else { DEADLINE };
         // A message that is sent at once gets the library's own timeout first, which says more.
-        let outcome = tokio::time::timeout(2 * DEADLINE, self.gate.run(request, attempt)).await;
+        let outcome = tokio::time::timeout(deadline, self.gate.run(request, attempt)).await;
         outcome.unwrap_or(Err(None)).map_err(|last| last.unwrap_or_else(too_busy))
     }
 
-    async fn send(&self, payload: &[u8]) -> Result<u64, Failure> {
+    /// Gives a message time by its size, for as long as the partition takes empty ones. So a dead broker is still soon noticed.
+    async fn send_patiently(&self, payload: &[u8]) -> Result<u64, Failure> {
+        let deadline = Instant::now() + Duration::from_secs((payload.len() / SLOW_LINK_BYTES_PER_SECOND) as u64);
+        let watch = async {
+            while Instant::now() < deadline + DEADLINE {
+                tokio::time::sleep(DEADLINE / 5).await;
+                // The gate may be full of large messages.
+                self.send(&[], false).await?;
+            }
+            Err(self.kafka.failed("append to", &self.topic.name, "the link is too slow for so large a batch"))
+        };
+        tokio::select! {
+            sent = self.send(payload, true) => sent,
+            failed = watch => failed,
+        }
+    }
+
+    async fn send(&self, payload: &[u8], is_patient: bool) -> Result<u64, Failure> {
         let record = FutureRecord::<(), _>::to(&self.topic.name).partition(self.number).payload(payload);
-        let delivery = self.kafka.producer()?.send(record, Duration::ZERO).await;
+        let delivery = self.kafka.producer(is_patient)?.send(record, Duration::ZERO).await;
         let offset = delivery.map_err(|(error, _)| self.kafka.failed("append to", &self.topic.name, error))?.offset;
         u64::try_from(offset).map_err(|_| self.kafka.failed("append to", &self.topic.name, "it gave no offset"))
     }
@@ -336,9 +398,7 @@ impl Log for Partition {
     }
 
     async fn bounds(&self) -> Result<(u64, u64), Failure> {
-        let number = self.number;
-        let asking = move |admin: &Admin, topic: &str| admin.inner().fetch_watermarks(topic, number, DEADLINE);
-        self.kafka.ask(&self.topic.name, asking).await.map(|(first, end)| (first as u64, end as u64))
+        self.kafka.bounds_of(&self.topic.name, self.number).await
     }
 
     /// A deposed leader that does not know it would report too early an end. But it cannot get an append acknowledged,
@@ -367,9 +427,11 @@ impl Log for Partition {
     }
 
     fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
-        let reader = consumer_of(self.kafka.config.clone(), self.kafka.login.clone(), "read_committed")
-            .and_then(|consumer| KafkaReader::open(consumer, &self.topic.name, self.number, offset, self.clone()));
-        Ok(Box::new(reader.map_err(|error| self.kafka.failed("read", &self.topic.name, error))?))
+        self.reader_at_level(offset, "read_committed")
+    }
+
+    fn uncommitted_reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
+        self.reader_at_level(offset, "read_uncommitted")
     }
 }
 
@@ -378,6 +440,9 @@ fn retire<Client: Send + Sync + 'static>(slot: &OnDemand<Client>) {
         // Dropping the last handle blocks, so hold this one until the calls in flight have ended, and drop it off the runtime.
         objects::detach(async {
             tokio::time::sleep(DEADLINE * 3).await;
+            while Arc::strong_count(&retired.0) > 1 {
+                tokio::time::sleep(DEADLINE).await;
+            }
             tokio::task::spawn_blocking(|| drop(retired));
         });
     }

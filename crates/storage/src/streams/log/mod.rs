@@ -52,14 +52,18 @@ impl Logs {
         Ok(Logs(Arc::new(kafka::Kafka::open(brokers, properties)?)))
     }
 
-    /// Fails unless the logs are in Kafka, and that has a topic of this name.
-    pub async fn check_topic(&self, topic: &str) -> Result<(), Failure> {
-        self.0.as_kafka()?.inspect(topic).await.map(drop)
+    /// The offset at which a [`TopicWriter`] would start. Fails unless the logs are in Kafka, and that has this topic.
+    pub async fn end_of_topic(&self, topic: &str) -> Result<u64, Failure> {
+        let kafka = self.0.as_kafka()?;
+        kafka.inspect(topic).await?;
+        // A topic that is new may have no leader yet. Too early an offset only costs a longer search.
+        Ok(kafka.bounds_of(topic, kafka_writer::PARTITION).await.map_or(0, |(_, end)| end))
     }
 
     /// Fences the earlier writers that had this `id`, and says what number the last of their transactions had.
-    pub async fn open_writer(&self, topic: &str, id: &str) -> Result<(TopicWriter, u64), Failure> {
-        TopicWriter::open(self.0.as_kafka()?.clone(), topic.to_owned(), id.to_owned()).await
+    /// If that one is before the offset `search_from`, the number may be zero instead.
+    pub async fn open_writer(&self, topic: &str, id: &str, search_from: u64) -> Result<(TopicWriter, u64), Failure> {
+        TopicWriter::open(self.0.as_kafka()?.clone(), topic.to_owned(), id.to_owned(), search_from).await
     }
 
     pub(super) fn backend(&self) -> &dyn LogBackend {
@@ -152,6 +156,11 @@ pub trait Log: Send + Sync {
 
     /// Starts to read at `offset`.
     fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure>;
+
+    /// A reader that also gives the messages of transactions that are open or aborted.
+    fn uncommitted_reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
+        self.reader(offset)
+    }
 }
 
 /// A message, borrowed from its reader.

@@ -23,7 +23,7 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 impl Streams {
     /// Fails, saying how much is missing, if a log has been trimmed beyond its stream's table.
     pub async fn check_logs_are_not_ahead(&self) -> Result<(), Failure> {
-        if self.logs.is_none() {
+        if self.log_store().is_none() {
             return Ok(());
         }
         let streams = self.list().await?;

@@ -63,7 +63,7 @@ impl StreamFixture {
                 second % 60
             )
         };
-        let batch = self.stream.parse(b"", clock, format!("{}\nbad\n{}", line(seq), line(0)).as_bytes()).unwrap();
+        let batch = self.stream.parse(None, clock, format!("{}\nbad\n{}", line(seq), line(0)).as_bytes()).unwrap();
         self.runtime.block_on(self.stream.log(0).append(batch.message)).unwrap();
 
         let (mut builder, mut reader) =
@@ -72,7 +72,7 @@ impl StreamFixture {
         let offset = reader.read(deadline, u64::MAX, &mut |message| builder.push(&message).map(|()| false)).unwrap();
         let (rows, judged, times) = builder.finish(from, clock).unwrap();
         let to = Position { seq: seq + 1, offset, watermark: judged.greatest - SECOND, ..judged };
-        let keys = vec![BatchId { key: seq.into(), body: seq }];
+        let keys = vec![BatchId { key: seq.into(), body: seq, user: 1 }];
         let decision =
             Decision { times: times.span(), keys, ..Decision::plain(from, to, clock, self.stream.revision()) };
         self.decisions.push(decision.clone());
@@ -266,9 +266,12 @@ fn an_expired_key_is_found_in_the_stored_decisions() {
     (0..70).for_each(|_| drop(fixture.decide()));
     let find = |key, since| {
         let stream = fixture.elsewhere();
-        fixture.runtime.block_on(stream.find_key(0, key, since * SECOND, 68)).unwrap()
+        fixture
+            .runtime
+            .block_on(stream.find_key(0, BatchId { key, body: 0, user: 1 }, since * SECOND, 68, Default::default()))
+            .unwrap()
     };
-    let found = |body| Found(BatchId { key: u128::from(body), body }, 1);
+    let found = |body| Found(BatchId { key: u128::from(body), body, user: 1 }, 1);
     let searches = [5, 10, 40, 67, 68, 99].map(|key| find(key, 10));
     assert_eq!(searches, [Absent, found(10), found(40), found(67), Absent, Absent]);
     assert_eq!(find(99, 0), Absent);
@@ -282,7 +285,11 @@ fn an_expired_key_is_found_in_the_stored_decisions() {
 fn a_logged_batch_shows_whether_its_sender_gave_a_key() {
     let fixture = StreamFixture::new();
     let read = |key: &[u8]| {
-        let payload = fixture.stream.parse(key, 0, b"{}").unwrap().message;
+        let payload = fixture
+            .stream
+            .parse((!key.is_empty()).then(|| super::BatchKey::new("ann", key)), 0, b"{}")
+            .unwrap()
+            .message;
         let message = Message { offset: 0, stamp: None, payload: &payload };
         (fixture.stream.key_of(&message).unwrap().0, message.awaits_verdict())
     };
@@ -296,7 +303,7 @@ fn a_halt_fails_only_the_batches_that_were_not_decided_before_it() {
     let Decision { from, to, .. } = fixture.decide();
     fixture.stream.halt(&firstlight_model::Failure::Permanent("halted".to_owned()));
     let verdict = |offset, key| {
-        let placed = super::PlacedBatch { partition: 0, offset, batch: BatchId { key, body: 0 } };
+        let placed = super::PlacedBatch { partition: 0, offset, batch: BatchId { key, body: 0, user: 1 } };
         fixture.runtime.block_on(fixture.stream.admission_as_decided(placed, 0))
     };
     assert!(verdict(from.offset, 7).unwrap_err().to_string().contains("had already been read"));
@@ -313,7 +320,7 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
     let stream = fixture.runtime.block_on(creating).unwrap();
     let lines = (0..100_000).map(|row| format!("{{\"t\":\"1970-01-01\",\"c{}\":{row}}}\n", row % 100));
     let message = stream
-        .encode_batch(BatchId { key: 1, body: 1 }, false, 0, lines.collect::<String>().as_bytes())
+        .encode_batch(BatchId { key: 1, body: 1, user: 1 }, false, 0, lines.collect::<String>().as_bytes())
         .unwrap()
         .message;
 

@@ -62,7 +62,7 @@ fn a_reader_keeps_its_columns_and_a_writer_that_lacks_one_is_fenced() {
 fn a_batch_with_a_column_that_its_reader_lacks_is_put_off_and_not_taken_for_damage() {
     let mut fixture = StreamFixture::new();
     let before = fixture.alter(|definition| definition.schema += ", bay INTEGER");
-    let message = fixture.stream.parse(b"", 0, br#"{"at": "1970-01-01", "bay": 1}"#).unwrap().message;
+    let message = fixture.stream.parse(None, 0, br#"{"at": "1970-01-01", "bay": 1}"#).unwrap().message;
     let pushed = ChunkBuilder::new(&before).push(&Message { offset: 0, stamp: None, payload: &message });
     assert!(matches!(pushed, Err(Failure::Transient(_))), "{pushed:?}");
 }
