@@ -6,7 +6,7 @@
 - **Found by:** a review of the code
 - **Tests:** `tests/faults/test_paused_across_a_drop.py::test_no_batch_is_acknowledged_for_the_stream_that_had_the_name_before`
 
-**How it showed.** By reading. It is what [an earlier fix](streams-lease-across-suspend.md) left.
+**How it showed.** With the pause emulated on `6bb287f8`, a batch got 200 and reached no table. It is what [an earlier fix](streams-lease-across-suspend.md) left.
 
 **Cause.** The lease on a stream's definition is measured by the node's own clocks.
 

@@ -138,6 +138,22 @@ def test_a_topic_whose_last_chunk_was_all_compacted_away_does_not_stop_its_strea
     assert not stops_before(nodes.start("a"), 299)
 
 
+def test_a_survivor_of_an_earlier_chunk_excuses_a_last_chunk_that_was_compacted_away(read_topic):
+    kafka, nodes, api, segment = read_topic
+    (producer := kafka.producer()).produce("theirs", json.dumps(scan(1000, time.time())), key="survivor")
+    assert producer.flush() == 0
+    wait_until(lambda: tabled(api) == 101, "the survivor has a chunk of its own")
+    send(producer, range(1010, 1020))
+    wait_until(lambda: tabled(api) == 111, "the last chunk has been read")
+    nodes.stop("a")
+    configure(kafka, {"segment.ms": "1"})
+    send(kafka.producer(), range(100, 110))
+    send(kafka.producer(), range(110, 111))
+    compact_once(kafka, segment, range(110, 111))
+    send(kafka.producer(), range(200, 300))
+    assert not stops_before(nodes.start("a"), 299)
+
+
 @pytest.mark.parametrize("committed", [0, 50])
 def test_a_topic_that_grows_again_with_fewer_records_is_not_taken_for_compacted(read_topic, committed):
     """An aborted transaction takes the rest of the offsets that were read."""

@@ -70,7 +70,7 @@ def test_one_misdated_record_before_a_pause_does_not_make_a_load_late(tmp_path, 
 def test_a_lone_record_a_few_seconds_ahead_makes_none_of_a_load_late(tmp_path, digits):
     began = int(time.time()) - 86400
     load = [record(began + round(id / 100, digits), id) for id in range(2000)]
-    with stream(tmp_path, "1s", partitions=1) as cluster:
+    with stream(tmp_path, "1s", {"nodes": 1}, partitions=1) as cluster:
         for first in range(0, 1000, 100):
             send(cluster, *load[first : first + 100])
         send(cluster, record(began + (15.999 if digits else 16), -1))
