@@ -126,14 +126,18 @@ def test_a_stream_on_a_compacted_topic_goes_on_while_a_file_of_its_table_is_miss
     assert within(20, lambda: sum(status(api)["records"].values()) > 100)
 
 
-def test_a_topic_whose_last_chunk_was_all_compacted_away_does_not_stop_its_stream(read_topic):
-    kafka, nodes, _, segment = read_topic
-    nodes.stop("a")
-    # These replace every key, in a segment that is closed before the first cleaning.
+def replace_every_key(kafka: Kafka, segment: Path) -> None:
+    """The new messages are in a segment that is closed before the first cleaning."""
     configure(kafka, {"segment.ms": "1"})
     send(kafka.producer(), range(100, 110))
     send(kafka.producer(), range(110, 111))
     compact_once(kafka, segment, range(110, 111))
+
+
+def test_a_topic_whose_last_chunk_was_all_compacted_away_does_not_stop_its_stream(read_topic):
+    kafka, nodes, _, segment = read_topic
+    nodes.stop("a")
+    replace_every_key(kafka, segment)
     send(kafka.producer(), range(200, 300))
     assert not stops_before(nodes.start("a"), 299)
 
@@ -146,10 +150,7 @@ def test_a_survivor_of_an_earlier_chunk_excuses_a_last_chunk_that_was_compacted_
     send(producer, range(1010, 1020))
     wait_until(lambda: tabled(api) == 111, "the last chunk has been read")
     nodes.stop("a")
-    configure(kafka, {"segment.ms": "1"})
-    send(kafka.producer(), range(100, 110))
-    send(kafka.producer(), range(110, 111))
-    compact_once(kafka, segment, range(110, 111))
+    replace_every_key(kafka, segment)
     send(kafka.producer(), range(200, 300))
     assert not stops_before(nodes.start("a"), 299)
 
