@@ -5,6 +5,7 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `error`, `page` | [`Page`]: state in memory, sorted by the hash of its keys |
+//! | [`digest`] | Hashes of rows, which show that two attempts at the same work differed |
 //! | [`budget`] | Accounts for each query's working memory, and the points at which its tasks yield or stop |
 //! | [`aggregate`] | `GROUP BY` state as pages, with exact and order-independent merging |
 //! | [`runs`] | Sorted sequences of pages: labelling, merging, spilling and encoding them |
@@ -15,6 +16,7 @@
 pub mod aggregate;
 pub mod answer;
 pub mod budget;
+pub mod digest;
 mod error;
 mod page;
 mod program;
@@ -26,6 +28,6 @@ pub use error::Result;
 pub use firstlight_storage::tables::Fetch;
 pub use page::{HashRange, Page, Pages};
 pub use program::{
-    Carried, Changes, Coverage, EarlyResult, MapOutput, Precision, Program, ProgramAnswer, Request, ResultSpill, Stage,
+    Carried, Changes, Coverage, EarlyResult, MapOutput, Precision, Program, ProgramAnswer, Repeatable, Request, ResultSpill, Stage,
     StageInput, Task, WindowAnswers, output,
 };

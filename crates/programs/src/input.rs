@@ -16,6 +16,9 @@ use firstlight_model::api::BlockReceipt;
 use firstlight_model::{BlockId, Chunk, Failure, Scan, Source};
 use firstlight_storage::tables::{BlockBatches, Format, Sample, Table, UnsampledRows};
 
+/// The most records in one of the batches that a continuous job's mapper gets.
+const STREAM_BATCH_ROWS: usize = 8192;
+
 /// Reads the chunks of one job.
 #[derive(Clone)]
 pub struct Reader {
@@ -94,11 +97,7 @@ impl Reader {
     pub(super) fn sampled_splits(&self, chunk: &Chunk) -> Result<Option<Vec<(Split, RecordBatch)>>> {
         let Some((sample, block)) = self.in_sample(chunk) else { return Ok(None) };
         let read = sample.read(&self.table, block, &self.columns, &budget::check)?;
-        let join = || {
-            let typed = read.iter().map(|batch| self.in_table_types(batch)).collect::<Result<Vec<_>, _>>()?;
-            concat_batches(&Arc::new(self.table.schema().project(&self.columns)?), &typed)
-        };
-        let (records, mut first) = (join().map_err(unreadable)?, 0);
+        let (records, mut first) = (self.joined(&read).map_err(unreadable)?, 0);
         let sources = Vec::from_iter(sample.sources(block).map(|(block, rows)| (self.split_of(block), rows as usize)));
         let splits = sources.chunk_by(|a, b| a.0.path == b.0.path).map(|of_file| {
             let (from, to) = (&of_file[0].0, &of_file[of_file.len() - 1].0);
@@ -136,14 +135,26 @@ impl Reader {
         &self.columns
     }
 
+    /// A stream's records in the table's types, in batches that depend only on the records. Those in which they were read
+    /// depend on whether that was from memory, the log or the table.
+    pub(super) fn in_even_batches(&self, batches: &[RecordBatch]) -> Result<Vec<RecordBatch>> {
+        let all = self.joined(batches).map_err(unreadable)?;
+        let starts = (0..all.num_rows()).step_by(STREAM_BATCH_ROWS);
+        Ok(starts.map(|start| all.slice(start, STREAM_BATCH_ROWS.min(all.num_rows() - start))).collect())
+    }
+
+    fn joined(&self, batches: &[RecordBatch]) -> Result<RecordBatch, ArrowError> {
+        let typed = batches.iter().map(|batch| self.in_table_types(batch)).collect::<Result<Vec<_>, _>>()?;
+        concat_batches(&Arc::new(self.table.schema().project(&self.columns)?), &typed)
+    }
+
     /// Encodes a stream's records for a process: like a table's rows if it is `resident`, and otherwise as JSON lines.
     pub(super) fn encode_records(&self, batch: &RecordBatch, resident: bool) -> Result<Bytes> {
-        let batch = self.in_table_types(batch).map_err(unreadable)?;
         if resident {
-            return self.encode(&batch);
+            return self.encode(batch);
         }
         let mut lines = json_lines(Vec::new());
-        lines.write(&batch).and_then(|()| lines.finish()).map_err(unreadable)?;
+        lines.write(batch).and_then(|()| lines.finish()).map_err(unreadable)?;
         Ok(lines.into_inner().into())
     }
 

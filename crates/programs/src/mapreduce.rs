@@ -120,6 +120,7 @@ impl PaneProgram for MapReduce {
         let subject = "some of the stream's records".to_owned();
         let mapper_input =
             MapperInput { subject, variables: BTreeMap::new(), is_needed: true, pause: &|| host.pause() };
+        let batches = input.in_even_batches(batches)?;
         let open = || Ok(batches.iter().map(|batch| input.encode_records(batch, self.resident)));
         self.steps.map(0, mapper_input, open).map(|(_, page)| page)
     }

@@ -180,7 +180,7 @@ pub struct ChunkTotals {
     pub digest: Digest,
 }
 
-/// Tells one attempt's output from another's. Sums wrap around. It is zero for code that is known to be deterministic.
+/// Tells one attempt's output from another's. Sums wrap around.
 pub type Digest = Wrapping<u64>;
 
 impl AddAssign for ChunkTotals {

@@ -49,6 +49,7 @@ mod coordinator;
 mod follower;
 mod health;
 mod job_state;
+pub mod lineage;
 mod message;
 mod restart;
 mod scheduling;

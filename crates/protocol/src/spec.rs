@@ -61,6 +61,8 @@ pub struct JobSpec {
     pub stops_early: bool,
     /// Whether the job runs a user's code, which may give other output when a chunk is mapped again.
     pub is_program: bool,
+    /// Whether digests are compared. Those of a query that has outlived its build are not: that build took others, or none.
+    pub compares_digests: bool,
     /// Whether the cluster runs the job for itself, to build a sample.
     pub is_upkeep: bool,
     /// Whether the job's estimates can have intervals. Otherwise its first useful answer is the exact one.
@@ -145,6 +147,7 @@ impl From<&Plan> for JobSpec {
             blocking: plan.options.blocking,
             stops_early: plan.options.until_error.is_some(),
             is_program: matches!(plan.work, Work::Program(_)),
+            compares_digests: !matches!(plan.work, Work::Sql(_)) || plan.digest != 0,
             is_upkeep: plan.work.is_upkeep(),
             has_intervals: !plan.options.blocking && (plan.scan.has_sample() || plan.observed_ranks > 0),
             continuous: plan.continuous.clone(),

@@ -210,7 +210,7 @@ impl World {
             }
             Ending::Failed(why) if why == POISONED => (Mark::FailedForGood, self.scenario.poison.is_some()),
             Ending::Failed(why) if why.contains("not deterministic") => {
-                (Mark::FailedForGood, self.scenario.nondeterministic)
+                (Mark::FailedForGood, self.scenario.nondeterministic || self.scenario.nondeterministic_stages)
             }
             Ending::Failed(_) if self.log.is_some() => (Mark::GaveUp, false),
             Ending::Failed(_) => (Mark::GaveUp, self.outcome.count(Mark::TransientFailure) >= FAILURES_TO_GIVE_UP),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use firstlight_model::{Failure, NodeId, TargetFrontier};
-use firstlight_protocol::{
+use firstlight_protocol::{lineage, 
     Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobState, Published, Reason, Report, Time, Verdict,
     successor_in_larger_build,
 };
@@ -237,7 +237,8 @@ impl World {
         });
     }
 
-    fn finish(&mut self, id: NodeId, commit: Commit, partial_results: Vec<Bytes>) {
+    fn finish(&mut self, id: NodeId, commit: Commit, mut partial_results: Vec<Bytes>) {
+        let unsealed = if self.spec.runs_stages_at(&commit) { lineage::unseal(&mut partial_results) } else { Ok(()) };
         let life = Rc::downgrade(&self.coordinator_driver(id).life);
         let answer = Rc::new(Answer { commit, partial_results, published: Published::default() });
         let is_unmoved = self
@@ -247,9 +248,11 @@ impl World {
             .reduce_tasks
             .iter()
             .all(|reduce_task| reduce_task.moves == 0);
-        let verdict = match self.scenario.damages_partial_results && answer.commit.complete && is_unmoved {
-            true => Err(Failure::Transient("spilled rows are damaged".to_owned())),
-            false => self.verdict_on(&answer),
+        let verdict = match unsealed {
+            Err(failure) if answer.commit.complete => Err(failure),
+            Err(_) => Ok(Verdict::NoAnswer),
+            Ok(()) if self.scenario.damages_partial_results && answer.commit.complete && is_unmoved => Err(Failure::Transient("spilled rows are damaged".to_owned())),
+            Ok(()) => self.verdict_on(&answer),
         };
         let delay = self.rng.about(self.scenario.reduce_time);
         self.on(id, delay, move |world| {

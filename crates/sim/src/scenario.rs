@@ -97,6 +97,8 @@ pub struct Scenario {
     pub no_answer_percent: u32,
     /// Whether a chunk gives other output each time that it is mapped.
     pub nondeterministic: bool,
+    /// Whether a stage gives other output once its reducer has moved.
+    pub nondeterministic_stages: bool,
     /// Whether the job is a user's program, and not a query.
     pub is_program: bool,
     /// Whether a slow node can tell that it is. It cannot if, say, each of its instructions takes longer.
@@ -180,7 +182,7 @@ impl Scenario {
             always_lacks_room: false,
             eviction_percent: 0,
             no_answer_percent: 0,
-            nondeterministic: false,
+            nondeterministic: false, nondeterministic_stages: false,
             is_program: false,
             shows_slowdown: false,
             refuses: false,
@@ -238,7 +240,7 @@ impl Scenario {
             always_lacks_room: rng.percent(5),
             eviction_percent: rng.pick(&[0, 0, 30, 100]),
             no_answer_percent: 0,
-            nondeterministic: false,
+            nondeterministic: false, nondeterministic_stages: false,
             is_program: false,
             shows_slowdown: seed.is_multiple_of(2),
             refuses: seed.is_multiple_of(3),

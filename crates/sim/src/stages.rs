@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::{ChunkId, Cut, Input, Label, NodeId, Partition, StageGraph, StageId, mix};
-use firstlight_protocol::{Commit, Gathered, Pull, Pulled, StageResult, StageRun};
+use firstlight_protocol::{Commit, Digest, Gathered, Pull, Pulled, StageResult, StageRun, lineage};
 
 use crate::data::{self, Data};
 use crate::network::PendingCall;
@@ -24,7 +24,7 @@ const OUTPUT_LOOK: Duration = millis(20);
 const UNSLICED: Partition = Partition::MAX;
 
 /// The reply to a pull, unless the output was not yet made.
-type Served = Option<(Label, Vec<ChunkId>)>;
+type Served = Option<(Label, Digest, Vec<ChunkId>)>;
 
 /// Up to five stages, of up to three inputs each.
 pub(crate) fn random_stage_graph(rng: &mut Rng) -> StageGraph {
@@ -68,7 +68,7 @@ fn record(stage: StageId, partition: Partition, inputs: &[Vec<ChunkId>]) -> Chun
 }
 
 impl World {
-    pub(crate) fn run_stage(&mut self, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>) {
+    pub(crate) fn run_stage(&mut self, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>, lineage: Digest) {
         let reduce_task = run.reduce_task;
         let stage = run.stage_output.stage;
         let stage_graph = &self.spec.stage_graph;
@@ -92,12 +92,13 @@ impl World {
             true => is_last && self.scenario.poison == Some(Poison::Partition(reduce_task.partition)),
             false => self.fails_at_cut(run, commit.seq),
         });
+        let variant = if self.scenario.nondeterministic_stages { reduce_task.moves.into() } else { 0 };
         let delay = self.time_to_reduce(reduce_task, self.scenario.stage_time * size);
         self.compute(reduce_task.node, delay, move |world| {
             drop(inputs);
             let outcome = world.try_work(poisoned).map(|()| match is_last {
-                true => StageResult::PartialResult(data::encode(reduce_task.partition, &[made])),
-                false => StageResult::Output(world.heap.run_set(None, vec![made])),
+                true => StageResult::PartialResult(lineage::seal(data::encode(reduce_task.partition, &[made]), lineage)),
+                false => StageResult::Output(world.heap.run_set(None, vec![made]), data::digest(made, variant)),
             });
             world.tell_worker(reduce_task.node, |worker, now| worker.on_stage_run(now, run, outcome));
         });
@@ -133,11 +134,11 @@ impl World {
             let pulled = match reply {
                 None => Pulled::Lost,
                 Some(None) => Pulled::NotYet,
-                Some(Some((label, records))) => world.try_work(false).map_or_else(Pulled::Unstorable, |()| {
+                Some(Some((label, digest, records))) => world.try_work(false).map_or_else(Pulled::Unstorable, |()| {
                     let is_huge = slice.partition.is_some()
                         && slice.partition == world.scenario.huge_partition.or(world.scenario.hot_partition);
                     let bytes = u64::from(if is_huge { HUGE } else { 1 }) << 20;
-                    Pulled::Held { label, data: world.heap.run_set(slice.partition, records), bytes }
+                    Pulled::Held { label, digest, data: world.heap.run_set(slice.partition, records), bytes }
                 }),
             };
             world.tell_worker(id, |worker, now| worker.on_pulled(now, from, slice, pulled));
@@ -145,7 +146,7 @@ impl World {
     }
 
     fn serve_pull(&mut self, id: NodeId, pull: Pull, call: Rc<PendingCall<Served>>, timeout: Duration) {
-        let Some(Gathered { label, pieces }) = self.tell_worker(id, |worker, _| worker.output(&pull)).flatten() else {
+        let Some(Gathered { label, digest, pieces }) = self.tell_worker(id, |worker, _| worker.output(&pull)).flatten() else {
             let Some(left) = timeout.checked_sub(OUTPUT_LOOK) else {
                 self.mark(Mark::OutputAwaited);
                 return self.reply(call, Some(None));
@@ -158,6 +159,6 @@ impl World {
         }
         let records = data::read(&pieces, UNSLICED);
         let delay = self.time_for(id, self.scenario.reduce_time / 4, self.node(id).active_faults.slow_reducing);
-        self.on(id, delay, move |world| world.reply(call, Some(Some((label, records)))));
+        self.on(id, delay, move |world| world.reply(call, Some(Some((label, digest, records)))));
     }
 }

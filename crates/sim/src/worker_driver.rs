@@ -205,7 +205,7 @@ impl World {
             }
             WorkerAction::Deliver { slice, parcel } => self.deliver(id, slice, &parcel),
             WorkerAction::Evaluate { reduce_task, commit, pieces } => self.evaluate(reduce_task, commit, pieces),
-            WorkerAction::RunStage { run, commit, inputs } => self.run_stage(run, commit, inputs),
+            WorkerAction::RunStage { run, commit, inputs, lineage } => self.run_stage(run, commit, inputs, lineage),
             WorkerAction::Pull { from, pull } => self.pull(id, from, pull),
             WorkerAction::PartialResult { to, reduce_task, seq, bytes } => {
                 trace!(self, "  {id} sends the partial result of partition {} at cut {seq}", reduce_task.partition);

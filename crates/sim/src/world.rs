@@ -95,7 +95,7 @@ impl World {
             every,
             blocking,
             stops_early,
-            is_program,
+            is_program, compares_digests: true,
             is_upkeep: false,
             has_intervals: !blocking,
             continuous,

@@ -81,6 +81,7 @@ pub use self::moments::{
 };
 pub use self::observation_merge::Detail;
 pub use self::percentile::Percentile;
+use crate::digest::OBSERVATIONS_FIELD;
 use crate::error::Result;
 use crate::page::Page;
 
@@ -114,7 +115,7 @@ impl Aggregation {
         );
         let states = layout.states.iter().enumerate();
         fields.extend(states.map(|(n, state)| Field::new(format!("state{n}"), state.stored_type(), true)));
-        fields.extend(observable.then(|| Field::new("observations", measures::observations_type(), false)));
+        fields.extend(observable.then(|| Field::new(OBSERVATIONS_FIELD, measures::observations_type(), false)));
         Aggregation { keys, layout, observable, schema: Arc::new(Schema::new(fields)) }
     }
 

@@ -31,6 +31,7 @@ use super::observation_merge::{Detail, append_groups, rank_cells};
 use super::scatter::sum_by_group;
 use super::state::{Addends, GroupedRows, State};
 use super::{Aggregation, Observe, radix};
+use crate::digest;
 use crate::error::Result;
 use crate::page::Page;
 
@@ -69,6 +70,14 @@ impl Aggregation {
             true => self.merge_sparse(&[&page], false, Detail::All),
             false => Ok(page),
         }
+    }
+
+    /// The [digest](digest::of_slices) of a page's state. Whether a chunk's page is sparse depends on its batches.
+    pub fn digest(&self, page: &Page, partitions: u32) -> Result<u64> {
+        Ok(match is_sparse(page) && page.rows() > 0 {
+            true => digest::of_slices(&self.merge_sparse(&[page], false, Detail::Nothing)?, partitions),
+            false => digest::of_slices(page, partitions),
+        })
     }
 
     /// A chunk's sparse page, given its hash and key `columns`, if that is the smaller form. `units` are as

@@ -24,7 +24,7 @@ pub use self::job_answer::{Carried, Precision, ProgramAnswer, WindowAnswers};
 pub use self::refresh::{Changes, EarlyResult};
 pub use self::request::Request;
 pub use self::result_spill::ResultSpill;
-pub use self::stage::{Stage, StageInput, Task};
+pub use self::stage::{Repeatable, Stage, StageInput, Task};
 use crate::error::Result;
 use crate::page::{Page, Pages};
 use crate::runs::{self, Combine};
@@ -33,7 +33,7 @@ use crate::runs::{self, Combine};
 ///
 /// The engine retries, repeats and regroups these calls freely. That is safe because of two laws:
 ///
-/// 1. `map` gives identical bytes for the same chunk, on any node.
+/// 1. `map` gives each partition the same rows for the same chunk, on any node. `digest` checks that.
 /// 2. `combine` is associative and commutative, to the bit, in all that an exact answer is made from.
 pub trait Program: Send + Sync {
     /// The columns of the answer.
@@ -58,9 +58,15 @@ pub trait Program: Send + Sync {
     /// Reads one chunk, and combines its rows into one page.
     fn map(&self, chunk: &Chunk) -> Result<MapOutput>;
 
-    /// A digest of a chunk's output, for detecting that two attempts differed. It is used only for users' programs.
+    /// A digest of a chunk's output, for detecting that two attempts differed.
     fn digest(&self, page: &Page) -> Result<u64> {
         runs::encode(page).map(|bytes| xxhash_rust::xxh3::xxh3_64(&bytes))
+    }
+
+    /// [`map`](Self::map), with the digest by which that attempt is told from another.
+    fn map_and_digest(&self, chunk: &Chunk) -> Result<(MapOutput, u64)> {
+        let output = self.map(chunk)?;
+        self.digest(&output.page).map(|digest| (output, digest))
     }
 
     /// Merges pages that stand for different chunks into one, with a single row for each key.

@@ -44,6 +44,22 @@ pub trait Stage: Send + Sync {
     fn combine(&self, pages: &[Page]) -> Result<Page> {
         Page::interleave(pages)
     }
+
+    /// What the engine compares between two attempts, to check the third law.
+    fn repeatable(&self) -> Repeatable {
+        Repeatable::Unchecked
+    }
+}
+
+/// What each partition gets alike from every attempt at one [`Task`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeatable {
+    /// The rows of the pages as they are given.
+    Rows,
+    /// The rows of the pages once they are all combined.
+    CombinedRows,
+    /// The engine compares nothing.
+    Unchecked,
 }
 
 /// One run of a stage, on one partition.

@@ -34,6 +34,7 @@ pub use self::panes::forget_before;
 use self::records::OnTimeRecords;
 pub use self::table::TableFile;
 use crate::budget;
+use crate::digest;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
 use crate::program::{Carried, Coverage, MapOutput, Program, ProgramAnswer, WindowAnswers};
@@ -55,6 +56,12 @@ pub trait PaneProgram: Program {
 
     /// Maps those columns of one chunk's records in one pane. Like [`Program::map`], it must be deterministic.
     fn map_pane(&self, pane: Pane, batches: &[RecordBatch]) -> Result<Page>;
+
+    /// Whether attempts at a chunk are compared by the records that they read, rather than by their pages. That suits code which
+    /// is a function of its records, but may run out of memory on one node and not on another.
+    fn is_digested_by_input(&self) -> bool {
+        false
+    }
 
     /// Like [`Program::finish`], for one window, which has no `partials` if it is empty. Windows come in order, and each
     /// may update `carried` for the next, even if it then fails.
@@ -195,11 +202,17 @@ impl Program for Windowed {
     }
 
     fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
+        self.map_and_digest(chunk).map(|(output, _)| output)
+    }
+
+    fn map_and_digest(&self, chunk: &Chunk) -> Result<(MapOutput, u64)> {
         let columns = self.inner.input_columns();
+        let mut input_digest = self.inner.is_digested_by_input().then_some(0_u64);
         let mut weight = 0;
         let mut by_pane = BTreeMap::<Pane, Vec<RecordBatch>>::new();
         for mut batch in self.records.read(chunk.id, &columns)? {
             weight += batch.num_rows() as u64;
+            input_digest = input_digest.map(|sum| sum.wrapping_add(digest::of_rows(batch.columns(), batch.num_rows())));
             let times = batch.remove_column(columns.len());
             let times = times.as_primitive::<TimestampMicrosecondType>().values();
             for (pane, part) in panes::group(&batch, times, |time| self.windowing.pane_at(time))? {
@@ -207,7 +220,9 @@ impl Program for Windowed {
             }
         }
         let pages = by_pane.iter().map(|(&pane, batches)| Ok((pane, self.map_pane(pane, batches)?)));
-        Ok(MapOutput { page: panes::join(pages, &*self.inner)?, weight, skipped_records: 0 })
+        let page = panes::join(pages, &*self.inner)?;
+        let digest = input_digest.map_or_else(|| self.digest(&page), Ok)?;
+        Ok((MapOutput { page, weight, skipped_records: 0 }, digest))
     }
 
     fn digest(&self, page: &Page) -> Result<u64> {

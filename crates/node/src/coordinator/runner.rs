@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_compute::Precision;
 use firstlight_model::Failure;
-use firstlight_protocol::{Commit, Ending, JobState, Verdict};
+use firstlight_protocol::{Commit, Ending, JobState, Verdict, lineage};
 use firstlight_storage::meta::Version;
 use firstlight_storage::objects::{outlasting_outages, unanswering_stores};
 use firstlight_storage::output::{Part, Publication};
@@ -269,7 +269,7 @@ impl CoordinatorRunner {
         self: Arc<Self>,
         job: Arc<Job>,
         commit: Commit,
-        partial_results: Vec<Bytes>,
+        mut partial_results: Vec<Bytes>,
         file_check: FileCheck,
     ) -> Result<FinishedCut, Failure> {
         if !job.answers_at(&commit) {
@@ -278,6 +278,12 @@ impl CoordinatorRunner {
         if partial_results.contains(&WITHHELD) {
             tracing::info!(job = %job.id, "this cut has no answer: there is no memory for its partial results");
             return if commit.complete { Err(too_large()) } else { Ok(FinishedCut::NO_ANSWER) };
+        }
+        if job.spec.runs_stages_at(&commit)
+            && let Err(failure) = lineage::unseal(&mut partial_results)
+        {
+            tracing::warn!(job = %job.id, %failure, "this cut has no answer");
+            return if commit.complete { Err(failure) } else { Ok(FinishedCut::NO_ANSWER) };
         }
         // A failure to load is the job's, at any cut. But the program is not held between attempts, so it can be unloaded.
         self.with_shared_store(|| self.loader.program(&job)).await?;

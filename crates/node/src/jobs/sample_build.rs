@@ -242,6 +242,11 @@ impl Program for SampleBuild {
         }
     }
 
+    /// A page holds rows that are already encoded, in pieces that follow the batches, so its bytes may differ harmlessly.
+    fn digest(&self, _page: &Page) -> Result<u64> {
+        Ok(0)
+    }
+
     fn map(&self, &Chunk { block, .. }: &Chunk) -> Result<MapOutput> {
         if let Some((merged, block)) = self.locate(block) {
             return self.copy(merged, block);

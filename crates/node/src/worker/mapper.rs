@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use firstlight_compute::budget::Pause;
 use firstlight_compute::{MapOutput, Program, Result};
-use firstlight_protocol::{ChunkOutcome, ChunkTotals, ChunkWork};
+use firstlight_protocol::{ChunkOutcome, ChunkTotals, ChunkWork, Digest};
 
 use super::data::Data;
+use super::planted;
 use super::program::YieldingProgram;
 use super::scope::JobScope;
 use crate::scheduler::{Priority, failure_of_panic, own_thread_time};
@@ -27,8 +28,15 @@ pub(super) fn map_chunk(
     let took = || if scope.is_user_code() { began.elapsed() } else { own_thread_time().saturating_sub(used_before) };
     let pause = scope.pool().pause(Priority::Of(scope.job.id), scope.ended.clone());
     run_mapping(scope, pause, || {
-        let output = ready.map_or_else(|| program.map(&work.chunk), Ok)?;
-        add_to_parcel(work, output, &program, took)
+        let (mut output, mut digest) = match ready {
+            Some(output) => program.digest(&output.page).map(|digest| (output, digest))?,
+            None => program.map_and_digest(&work.chunk)?,
+        };
+        if work.rerun && planted::is_in(&scope.job.plan, planted::IN_CHUNKS) {
+            output.page = planted::without_a_row(&output.page);
+            digest = program.digest(&output.page)?;
+        }
+        add_to_parcel(work, output, Wrapping(digest), &program, took)
     })
 }
 
@@ -41,13 +49,13 @@ pub(super) fn run_mapping<T>(scope: &JobScope, pause: Pause, mapping: impl FnOnc
 fn add_to_parcel(
     work: &ChunkWork<Data>,
     output: MapOutput,
+    digest: Digest,
     program: &dyn Program,
     took: impl Fn() -> Duration,
 ) -> Result<ChunkOutcome> {
     let ChunkWork { chunk, into: parcel, .. } = work;
     let MapOutput { page, weight, skipped_records } = output;
     let bytes = page.batch().get_array_memory_size() as u64;
-    let digest = Wrapping(program.digest(&page)?);
     parcel.add_page(&chunk.id.into(), page)?;
     // This is the map-side combine: rows with equal keys are merged before they cross the network.
     parcel.compact(program)?;

@@ -24,6 +24,7 @@ mod data;
 mod driver;
 mod mapper;
 pub(crate) mod pause_points;
+mod planted;
 mod prefetcher;
 mod program;
 mod reducer;

@@ -16,7 +16,7 @@ use super::data::Data;
 
 const VARIABLE: &str = "FIRSTLIGHT_TEST_PAUSE_POINTS";
 
-static IS_ENABLED: LazyLock<bool> = LazyLock::new(|| std::env::var_os(VARIABLE).is_some_and(|it| it == "1"));
+pub(super) static IS_ENABLED: LazyLock<bool> = LazyLock::new(|| std::env::var_os(VARIABLE).is_some_and(|it| it == "1"));
 
 /// Says in the log if this node obeys pause points.
 pub(crate) fn warn_if_enabled() {

@@ -67,8 +67,11 @@ impl Program for YieldingProgram {
     }
 
     fn digest(&self, page: &Page) -> Result<u64> {
-        // Digests detect a rerun whose output differs. SQL is deterministic, so it is spared their cost.
-        if self.scope.is_user_code() { self.program.digest(page) } else { Ok(0) }
+        self.program.digest(page)
+    }
+
+    fn map_and_digest(&self, chunk: &Chunk) -> Result<(MapOutput, u64)> {
+        self.program.map_and_digest(chunk)
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {

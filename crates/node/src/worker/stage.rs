@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use firstlight_compute::budget::Pause;
 use firstlight_compute::runs::{Purpose, RunSet, RunStore, RunWriter, Snapshot};
-use firstlight_compute::{HashRange, Pages, Program, Result, StageInput, Task};
+use firstlight_compute::{HashRange, Pages, Program, Repeatable, Result, StageInput, Task, digest};
 use firstlight_model::{Input, Label};
-use firstlight_protocol::{Commit, Gathered, StageResult, StageRun};
+use firstlight_protocol::{Commit, Digest, Gathered, StageResult, StageRun, lineage};
 
 use super::data::{Data, snapshot_of_union};
+use super::planted;
 use super::program::{Merger, stage_of};
 use super::scope::JobScope;
 use crate::jobs::job::coverage_of;
@@ -24,6 +25,7 @@ pub(super) fn compute(
     run: StageRun,
     commit: Option<Commit>,
     inputs: Vec<Gathered<Data>>,
+    lineage: Digest,
     pause: Pause,
 ) -> Result<StageResult<Data>> {
     let has_later_cut = commit.as_ref().is_some_and(|commit| !commit.complete);
@@ -49,15 +51,43 @@ pub(super) fn compute(
             pause: pause.clone(),
         };
 
-        let pages = with_pauses(stage_of(&*program, stage)?.run(task)?, pause.clone());
+        let code = stage_of(&*program, stage)?;
+        let mut pages = with_pauses(code.run(task)?, pause.clone());
         match commit.filter(|_| job.plan.stage_graph.is_last(stage)) {
             Some(commit) => {
-                let result = program.reduce(pages, &coverage_of(&commit))?;
+                let result = lineage::seal(program.reduce(pages, &coverage_of(&commit))?, lineage);
                 Ok(StageResult::PartialResult(scope.bounded(run.reduce_task.partition, &commit, result)))
             }
-            None => store_output(run_store, &run.label(), pages, &merger(Some(stage))).map(StageResult::Output),
+            None => {
+                if run.reduce_task.moves > 0 && planted::is_in(&job.plan, planted::IN_STAGES) {
+                    pages = Box::new(pages.map(|page| Ok(planted::without_a_row(&page?))));
+                }
+                store_and_digest(scope, &run.label(), pages, &merger(Some(stage)), code.repeatable())
+            }
         }
     })
+}
+
+fn store_and_digest(
+    scope: &JobScope,
+    label: &Label,
+    pages: Pages<'_>,
+    merger: &Merger,
+    repeatable: Repeatable,
+) -> Result<StageResult<Data>> {
+    let (mut sum, partitions) = (Digest::default(), scope.job.plan.reducers);
+    let pages = pages.inspect(|page| {
+        if let (Ok(page), Repeatable::Rows) = (page, repeatable) {
+            sum += digest::of_slices(page, partitions);
+        }
+    });
+    let output = store_output(&scope.run_store, label, Box::new(pages), merger)?;
+    if repeatable == Repeatable::CombinedRows {
+        for page in with_pauses(output.snapshot().read(HashRange::ALL, merger.clone()), merger.pause.clone()) {
+            sum += digest::of_slices(&page?, partitions);
+        }
+    }
+    Ok(StageResult::Output(output, sum))
 }
 
 /// Stores a stage's pages as a run set, as a natural merge sort would: each ascending sequence of pages is one run.

@@ -34,7 +34,7 @@ pub(crate) fn batch_spec() -> JobSpec {
         every: at(1000),
         blocking: false,
         stops_early: false,
-        is_program: false,
+        is_program: false, compares_digests: true,
         is_upkeep: false,
         has_intervals: true,
         continuous: None,

@@ -49,6 +49,8 @@ pub enum WorkerAction<D> {
         commit: Option<Commit>,
         /// The stage's inputs, in the order of the stage graph.
         inputs: Vec<Gathered<D>>,
+        /// What the last stage must [seal](crate::lineage::seal) its partial result with.
+        lineage: Digest,
     },
     /// Get stages' output from a node: see [`Worker::output`]. Reply: [`Worker::on_pulled`].
     Pull {
@@ -105,6 +107,8 @@ pub struct Piece<D> {
 pub struct Gathered<D> {
     /// The cut's chunks, or sources of a stage output.
     pub label: Label,
+    /// The sum of the digests of the attempts that made them.
+    pub digest: Digest,
     /// The data.
     pub pieces: Vec<D>,
 }

@@ -40,6 +40,9 @@ const NOT_DETERMINISTIC: &str = "the program is not deterministic: input that wa
     delay, gave other output than the first time. Make its mapper and combiner depend on nothing but their input: no \
     clock, unseeded random numbers or state retained between blocks";
 
+const QUERY_NOT_DETERMINISTIC: &str = "the query is not deterministic: input that was read again, after a failure or a \
+    delay, gave other rows than the first time. Run it again. Unless its input changed while it ran, please report this bug";
+
 /// One node's part in one job.
 pub struct Worker<D> {
     me: NodeId,
@@ -281,7 +284,8 @@ impl<D: Clone> Worker<D> {
         }
         // The digests show that a chunk gave different output when it was mapped again, so no answer can be trusted.
         while let Some((&reduce_task, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
-            self.give_up(Task::ReduceTask(reduce_task), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
+            let why = if self.spec.is_program { NOT_DETERMINISTIC } else { QUERY_NOT_DETERMINISTIC };
+            self.give_up(Task::ReduceTask(reduce_task), Failure::Permanent(why.to_owned()));
         }
         self.stages.poll(now, &self.assignment, &self.reducers, &mut actions);
         if self.report_due == Time::MAX {

@@ -10,7 +10,7 @@
 //!
 //! A continuous job's base is one more such source, and costs nothing: its chunks add nothing to any open window.
 //!
-//! A user's code may be nondeterministic, which breaks that premise. So every piece carries the digests of the attempts
+//! A user's code, or a bug in an operator, may break that premise. So every piece carries the digests of the attempts
 //! that made it, and the state is evaluated only if they add up to the digest that was stored with the cut.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -222,7 +222,7 @@ impl<D: Clone> Reducer<D> {
             }
             Phase::Merged => false,
             // Rule 2: the state is evaluated only when nothing of the cut is missing, and the digests agree.
-            _ if self.missing.is_empty() && self.digest != commit.totals.digest => {
+            _ if self.missing.is_empty() && spec.compares_digests && self.digest != commit.totals.digest => {
                 self.phase = Phase::Mismatched;
                 true
             }

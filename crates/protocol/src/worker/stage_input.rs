@@ -12,7 +12,7 @@ use std::time::Duration;
 use firstlight_model::{Failure, Label, NodeId, Partition};
 
 use super::WorkerAction;
-use crate::{Pull, ReduceTask, StageSlice, Stall, Time, Timeouts};
+use crate::{Digest, Pull, ReduceTask, StageSlice, Stall, Time, Timeouts};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -23,6 +23,8 @@ pub enum Pulled<D> {
     Held {
         /// The label that its source gave it.
         label: Label,
+        /// The sum of the digests of its sources' whole outputs.
+        digest: Digest,
         /// The data.
         data: D,
         /// The size of the data.
@@ -39,6 +41,7 @@ pub enum Pulled<D> {
 pub(super) struct StageInput<D> {
     missing: Label,
     pieces: Vec<D>,
+    digest: Digest,
     bytes: u64,
     /// The nodes that missing sources are at.
     requests: BTreeMap<NodeId, InputRequest>,
@@ -62,6 +65,7 @@ impl<D: Clone> StageInput<D> {
         StageInput {
             missing,
             pieces: Vec::new(),
+            digest: Digest::default(),
             bytes: 0,
             requests: BTreeMap::new(),
             times: Vec::new(),
@@ -69,9 +73,9 @@ impl<D: Clone> StageInput<D> {
         }
     }
 
-    /// The pieces and their size, once every source is in them.
-    pub(super) fn complete(&self) -> Option<(&[D], u64)> {
-        self.missing.is_empty().then_some((&self.pieces, self.bytes))
+    /// The pieces, their digest and their size, once every source is in them.
+    pub(super) fn complete(&self) -> Option<(&[D], Digest, u64)> {
+        self.missing.is_empty().then_some((&self.pieces, self.digest, self.bytes))
     }
 
     pub(super) fn on_pulled(&mut self, now: Time, from: NodeId, pulled: Pulled<D>) {
@@ -83,11 +87,12 @@ impl<D: Clone> StageInput<D> {
             *ask = InputRequest { at, is_in_flight: false, failing_since };
         }
         // Rule 1: a reply that repeats any source is dropped whole, and the rest of it is asked for again.
-        if let Pulled::Held { label, data, bytes } = pulled
+        if let Pulled::Held { label, digest, data, bytes } = pulled
             && self.missing.covers(&label)
         {
             self.missing = self.missing.minus(&label);
             self.pieces.push(data);
+            self.digest += digest;
             self.bytes += bytes;
             let took = now.saturating_sub(asked_at);
             self.times.insert(self.times.partition_point(|&other| other < took), took);

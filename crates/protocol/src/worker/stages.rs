@@ -10,24 +10,25 @@
 //! read it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::Wrapping;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_model::{Failure, Input, NodeId, StageId};
+use firstlight_model::{Failure, Input, NodeId, StageId, mix};
 
 use super::reducer::Reducer;
 use super::stage_input::{Pulled, StageInput};
 use super::{Gathered, Worker, WorkerAction};
 use crate::{
-    Assignment, Commit, JobSpec, Pull, ReduceTask, StageOutputId, StageProgress, StageReport, StageRun, StageSlice,
+    Assignment, Commit, Digest, JobSpec, Pull, ReduceTask, StageOutputId, StageProgress, StageReport, StageRun, StageSlice,
     Stall, Task, Time, Timeouts,
 };
 
 /// The result of running a stage.
 #[derive(Debug)]
 pub enum StageResult<D> {
-    /// The stage's output, for later stages to pull.
-    Output(D),
+    /// The stage's output, for later stages to pull, and its digest.
+    Output(D, Digest),
     /// The partition's partial result, if it was the last stage.
     PartialResult(Bytes),
 }
@@ -49,7 +50,9 @@ struct Run<D> {
     input_bytes: u64,
     /// Absent while it is under way.
     ended: Option<StageProgress>,
-    output: Option<D>,
+    output: Option<(D, Digest)>,
+    /// See [`crate::lineage`].
+    lineage: Digest,
 }
 
 impl<D: Clone> Worker<D> {
@@ -65,7 +68,7 @@ impl<D: Clone> Worker<D> {
             self.assignment.commit.as_ref().is_some_and(|commit| !commit.complete) && run.stage_output.seq.is_some();
         state.ended = Some(StageProgress::Took(now - state.since));
         match (outcome, self.reducers.get_mut(&run.reduce_task)) {
-            (Ok(StageResult::Output(data)), _) => state.output = Some(data),
+            (Ok(StageResult::Output(data, digest)), _) => state.output = Some((data, digest)),
             (Ok(StageResult::PartialResult(bytes)), Some(reducer)) => {
                 reducer.on_last_stage(run.stage_output.seq, bytes);
                 // Otherwise the answer's statistics would lack what the stages have shuffled since the last report.
@@ -100,8 +103,9 @@ impl<D: Clone> Worker<D> {
         if self.stages.runs.iter().rev().any(|(run, state)| state.output.is_none() && is_wanted_by(pull, run)) {
             return None;
         }
-        let pieces: Vec<D> = self.stages.outputs(pull).map(|(_, data)| data.clone()).collect();
-        (pieces.len() as u64 == pull.wanted.len()).then(|| Gathered { label: pull.wanted.clone(), pieces })
+        let (pieces, digests): (Vec<D>, Vec<Digest>) = self.stages.outputs(pull).map(|(_, it)| it.clone()).unzip();
+        let digest = digests.into_iter().sum();
+        (pieces.len() as u64 == pull.wanted.len()).then(|| Gathered { label: pull.wanted.clone(), digest, pieces })
     }
 
     /// What [`Worker::output`] gave could not be read. Its reducers must move, so that it is made again.
@@ -140,7 +144,7 @@ impl<D: Clone> StageRunner<D> {
     }
 
     /// The outputs here that `pull` requests for.
-    fn outputs<'a>(&'a self, pull: &'a Pull) -> impl Iterator<Item = (StageRun, &'a D)> {
+    fn outputs<'a>(&'a self, pull: &'a Pull) -> impl Iterator<Item = (StageRun, &'a (D, Digest))> {
         let asked_for = |(run, _): &(&StageRun, _)| is_wanted_by(pull, run);
         self.runs.iter().filter(asked_for).filter_map(|(&run, state)| Some((run, state.output.as_ref()?)))
     }
@@ -220,20 +224,22 @@ impl<D: Clone> StageRunner<D> {
             Some(commit) => Some(reducer.merged_at(commit.seq)?),
             None => None,
         };
-        let (mut inputs, mut input_bytes) = (Vec::new(), 0);
+        let (mut inputs, mut input_bytes, mut lineage) = (Vec::new(), 0, Digest::default());
         for &input in self.spec.stage_graph.inputs(stage) {
-            let (label, pieces) = if input == Input::State {
-                (commit?.cut.label(), state?)
+            let (label, digest, pieces) = if input == Input::State {
+                (commit?.cut.label(), commit?.totals.digest, state?)
             } else {
                 let slice = self.slice(reduce_task, input, commit)?;
-                let (pieces, bytes) = self.stage_inputs.get(&slice)?.complete()?;
+                let (pieces, digest, bytes) = self.stage_inputs.get(&slice)?.complete()?;
+                let own_source = self.runs.get(&StageRun { reduce_task, stage_output: slice.stage_output })?;
+                lineage = Wrapping(mix(mix(lineage.0, own_source.lineage.0), digest.0));
                 input_bytes += bytes;
-                (slice.stage_output.label(0..self.spec.reducers), pieces)
+                (slice.stage_output.label(0..self.spec.reducers), digest, pieces)
             };
-            inputs.push(Gathered { label, pieces: pieces.to_vec() });
+            inputs.push(Gathered { label, digest, pieces: pieces.to_vec() });
         }
-        self.runs.insert(run, Run { since: now, input_bytes, ended: None, output: None });
-        Some(WorkerAction::RunStage { run, commit: commit.cloned(), inputs })
+        self.runs.insert(run, Run { since: now, input_bytes, ended: None, output: None, lineage });
+        Some(WorkerAction::RunStage { run, commit: commit.cloned(), inputs, lineage })
     }
 
     /// The slices that a reducer will read for a stage, at this cut or a later one.

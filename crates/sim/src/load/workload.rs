@@ -90,7 +90,7 @@ impl Load {
             every: millis(1000),
             blocking: false,
             stops_early: false,
-            is_program: false,
+            is_program: false, compares_digests: true,
             is_upkeep: false,
             has_intervals,
             continuous: None,

@@ -243,6 +243,10 @@ impl PaneProgram for WindowProgram {
         Ok(self.mapper.map_batches(batches.iter().map(|batch| self.with_bounds(pane, batch)))?)
     }
 
+    fn is_digested_by_input(&self) -> bool {
+        true
+    }
+
     fn finish_window(
         &self,
         partials: &[Bytes],

@@ -50,6 +50,7 @@ pub(crate) fn load(
         answers: AnswerBuilder::new(&split, plan, columns, result_spill, || Ok(mapper.most_copies()))?
             .with_census(mapper.census()),
         mapper,
+        partitions: plan.reducers,
         caveats,
     }))
 }
@@ -58,6 +59,7 @@ pub(crate) fn load(
 struct SampledProgram {
     schema: SchemaRef,
     mapper: Mapper,
+    partitions: u32,
     answers: AnswerBuilder,
     /// Builds the early answers instead, if the query counts the keys by which its table is sampled.
     whole_keys: Option<WholeKeys>,
@@ -89,6 +91,10 @@ impl Program for SampledProgram {
 
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
         Ok(self.mapper.map(chunk)?)
+    }
+
+    fn digest(&self, page: &Page) -> firstlight_compute::Result<u64> {
+        self.mapper.grouping.aggregation.digest(page, self.partitions)
     }
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {

@@ -18,7 +18,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::aggregate::READ_WHOLE;
 use firstlight_compute::aggregate::hash_keys;
-use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer};
+use firstlight_compute::{digest, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer};
 use firstlight_model::{BlockId, Chunk, Failure, Plan, Scan};
 use firstlight_storage::tables::SampleDesign;
 
@@ -48,6 +48,7 @@ struct WithinKeysProgram {
     reader: ScanReader,
     design: SampleDesign,
     scan: Scan,
+    partitions: u32,
     outer: OuterAggregate,
     caveats: Caveats,
     /// Empty counts, if the sample lacks some files.
@@ -66,7 +67,7 @@ pub(crate) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
         schema: query.answer_schema(),
         reader: ScanReader::new(&parts.scan, plan, &vec![true; parts.scan.columns.len()])?,
         design: sample.design().clone(),
-        scan: plan.scan.clone(),
+        scan: plan.scan.clone(), partitions: plan.reducers,
         // A window or a join over some of a key's rows may put it in a group that does not exist.
         outer: OuterAggregate::new(&parts.outer, plan, &query.columns, estimator, false)?,
         caveats: Caveats::new(&Scaling::of(&parts.outer, plan)?, &query.columns),
@@ -185,6 +186,10 @@ impl Program for WithinKeysProgram {
 
     fn map(&self, chunk: &Chunk) -> Result<MapOutput, Failure> {
         Ok(self.map_rows(chunk.block)?)
+    }
+
+    fn digest(&self, page: &Page) -> firstlight_compute::Result<u64> {
+        Ok(digest::of_slices(page, self.partitions))
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page, Failure> {

@@ -32,7 +32,7 @@ impl WorkerDriver {
             WorkerAction::Evaluate { reduce_task, commit, pieces } => {
                 self.spawn(this.evaluate(reduce_task, commit, pieces))
             }
-            WorkerAction::RunStage { run, commit, inputs } => self.spawn(this.run_stage(run, commit, inputs)),
+            WorkerAction::RunStage { run, commit, inputs, lineage } => self.spawn(this.run_stage(run, commit, inputs, lineage)),
             WorkerAction::Pull { from, pull } => self.spawn(this.pull(from, pull)),
             WorkerAction::PartialResult { to, reduce_task, seq, bytes } => {
                 self.spawn(this.send_partial_result(to, reduce_task, seq, bytes))
@@ -105,7 +105,7 @@ impl WorkerDriver {
         self.step(|worker, _| worker.on_evaluated(reduce_task, outcome));
     }
 
-    async fn run_stage(self: Arc<Self>, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>) {
+    async fn run_stage(self: Arc<Self>, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>, lineage: Digest) {
         let this = self.clone();
         // The stage queues under the worker's lock. So the same step tells the scheduler that the job has work, and a
         // job that is ending either refuses the stage or finds it in the queue.
@@ -116,7 +116,7 @@ impl WorkerDriver {
         let outcome = async {
             let program = self.scope.program().await?;
             let scope = self.scope.clone();
-            let work = move |pause| stage::compute(&scope, program, run, commit, inputs, pause);
+            let work = move |pause| stage::compute(&scope, program, run, commit, inputs, lineage, pause);
             self.stage_runner.run(run.stage_output.stage, enqueue, work).await
         };
         let outcome = outcome.await;

@@ -49,10 +49,10 @@ impl ShuffleClient {
         pull: Pull,
     ) -> Result<Pulled<Data>, TransferError> {
         let mut call = self.call(from, &PeerRequest::Pull(pull));
-        let Some(label) = call.recv().await.map_err(TransferError::Remote)? else { return Ok(Pulled::NotYet) };
-        let label: Label = decode(&label).map_err(TransferError::Remote)?;
+        let Some(header) = call.recv().await.map_err(TransferError::Remote)? else { return Ok(Pulled::NotYet) };
+        let (label, digest) = decode(&header).map_err(TransferError::Remote)?;
         let data = self.transfer.receive(&label, false, &mut call).await?;
-        Ok(Pulled::Held { bytes: data.snapshot().bytes(), label, data })
+        Ok(Pulled::Held { bytes: data.snapshot().bytes(), label, digest, data })
     }
 
     /// Fetches one partition of the parcels that `from` has retained, as far as they lie within `wanted`.

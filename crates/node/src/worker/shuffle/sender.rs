@@ -136,7 +136,7 @@ impl ShuffleSender {
         self.scope.pool().run(Priority::QuickOf(self.scope.job.id), task.map(Ok)).await.map_err(TransferError::Local)
     }
 
-    /// Answers `pull` with the output's label, and then the part of its pages that was asked for.
+    /// Answers `pull` with the output's label and digest, and then the part of its pages that was asked for.
     pub(in crate::worker) async fn send_stage_output(
         &self,
         to: NodeId,
@@ -147,10 +147,11 @@ impl ShuffleSender {
     ) -> Result<(), TransferError> {
         let snapshot =
             snapshot_of_union(&self.scope.run_store, &output.pieces, &output.label).map_err(TransferError::Local)?;
+        let digest = output.digest;
         drop(output);
         let range = pull.slice.partition.map_or(HashRange::ALL, |partition| self.scope.range_of(partition));
         let selection = Selection { range, stage: Some(pull.slice.stage_output.stage) };
-        let open = with_header(call, encode(snapshot.label()));
+        let open = with_header(call, encode(&(snapshot.label(), digest)));
         self.send(OutgoingRun { snapshot, selection, to, wants_copy: false }, open, &observe).await.map(drop)
     }
 

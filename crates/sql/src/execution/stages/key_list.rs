@@ -17,11 +17,13 @@ pub(super) fn read(input: Input, key: &LogicalPlan, context: &StageContext) -> R
     let (mut batches, mut bytes) = (vec![RowBatch::empty(key.schema())], 0);
     for page in context.read(input)? {
         let keys = local::apply(key, vec![RowBatch { carried: Vec::new(), ..rows_of(&page?) }])?;
+        // A NULL may hide any bytes, so only the values are counted.
+        let keys = keys.filter(&is_not_null(&keys.columns[0])?)?;
         bytes += keys.copied_bytes();
         if bytes > share {
             return Ok(RowBatch::new(vec![new_null_array(keys.columns[0].data_type(), 1)], 1));
         }
-        batches.push(keys.filter(&is_not_null(&keys.columns[0])?)?);
+        batches.push(keys);
     }
     local::collect(key.schema(), |sink| batches.into_iter().try_for_each(sink))
 }

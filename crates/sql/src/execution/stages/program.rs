@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_compute::aggregate::Detail;
-use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage};
+use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage, digest};
 use firstlight_model::{Chunk, Failure, Plan};
 
 use super::estimating::EstimatingStage;
@@ -64,7 +64,7 @@ pub(crate) fn load(
         .map
         .map(|(branch, output_mode)| StagedMapper::new(&branch, &output_mode, plan, buckets))
         .transpose()?;
-    Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer, estimates, caveats }))
+    Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, partitions: plan.reducers, stages, finalizer, estimates, caveats }))
 }
 
 fn with_subqueries_evaluated(mut path: ScanPath) -> Result<ScanPath> {
@@ -77,6 +77,7 @@ fn with_subqueries_evaluated(mut path: ScanPath) -> Result<ScanPath> {
 struct StagedProgram {
     schema: SchemaRef,
     mapper: Option<StagedMapper>,
+    partitions: u32,
     stages: Vec<Arc<dyn Stage>>,
     finalizer: Finalizer,
     /// Builds the early answers instead, if the last stage then gives the state of this aggregate.
@@ -107,6 +108,10 @@ impl Program for StagedProgram {
 
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
         Ok(self.mapper()?.map(chunk)?)
+    }
+
+    fn digest(&self, page: &Page) -> firstlight_compute::Result<u64> {
+        Ok(digest::of_slices(page, self.partitions))
     }
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {

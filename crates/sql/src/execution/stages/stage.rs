@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use firstlight_compute::aggregate::Detail;
 use firstlight_compute::runs::{self, Purpose};
-use firstlight_compute::{HashRange, Page, Pages, Stage, Task};
+use firstlight_compute::{HashRange, Page, Pages, Repeatable, Stage, Task};
 use firstlight_model::{Failure, Input, Plan, StageId};
 
 use super::chain::{OperatorChain, PreparedSegment};
@@ -105,6 +105,15 @@ impl Stage for SqlStage {
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
         self.grouping.as_ref().map_or_else(|| Page::interleave(pages), |grouping| grouping.aggregation.combine(pages))
+    }
+
+    fn repeatable(&self) -> Repeatable {
+        match self.stage_plan.output_mode {
+            // Which rows are dropped early depends on the pages. The reader drops the rest, and its output is checked.
+            OutputMode::ShuffleLeading(..) => Repeatable::Unchecked,
+            _ if self.grouping.is_some() => Repeatable::CombinedRows,
+            _ => Repeatable::Rows,
+        }
     }
 }
 

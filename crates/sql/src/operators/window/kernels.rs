@@ -12,6 +12,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use firstlight_compute::aggregate::hash_keys;
 
 use super::aggregates::Frames;
 use super::frames::{Edge, Frame, Layout, Place};
@@ -93,11 +94,15 @@ impl WindowKernels {
         Ok(sorted)
     }
 
-    /// Drops the rows that rank too low within this batch alone, unless its first rows show that its partitions are small.
+    /// Drops the rows that rank too low within this batch alone, unless its partitions are small. Which rows remain does
+    /// not depend on their order.
     pub(crate) fn leading(&self, rows: RowBatch, ranks: TopRanks) -> Result<RowBatch> {
-        const ROWS_TRIED: usize = 1 << 10;
-        let partitions = self.sort(&rows.slice(0, ROWS_TRIED))?.1.partitions.len() - 1;
-        if partitions > ROWS_TRIED / 16 || partitions.saturating_mul(ranks.most) >= rows.count {
+        const ROWS_IN_A_PARTITION_MIN: usize = 16;
+        let keys = self.partition_by.iter().map(|(key, _)| key.evaluate(&rows)).collect::<Result<Vec<_>, _>>()?;
+        let mut partitions = hash_keys(&keys, rows.count)?;
+        partitions.sort_unstable();
+        partitions.dedup();
+        if partitions.len().saturating_mul(ranks.most.max(ROWS_IN_A_PARTITION_MIN)) >= rows.count {
             return Ok(rows);
         }
         let (sorting, layout) = self.sort(&rows)?;
