@@ -9,7 +9,6 @@ from faults.chaos.rigs import EXCHANGE_PORT
 from faults.chaos.sandbox import CLIENTS_ADDRESS, Network, drop
 from support import s3
 from support.api import Api
-from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.machines import Nodes, run_in_sandbox
 from support.pause_points import held_in_scan
@@ -17,8 +16,6 @@ from support.scans import within
 from support.valve import Valve
 
 PATIENCE_S = 25
-LAST_WRITE = known_bug("jobs-cut-off-coordinator-keeps-its-last-write", match="waits for c")
-NO_COMMIT = known_bug("jobs-coordinator-that-cannot-commit-stays", pytest.fail.Exception, "waits for n3")
 
 
 @pytest.fixture(scope="module")
@@ -44,7 +41,7 @@ def assert_finishes(api: Api, job: str) -> None:
 @pytest.mark.parametrize(
     "coordinator",
     [
-        pytest.param("c", marks=LAST_WRITE),
+        "c",
         pytest.param("b", id="control"),
     ],
 )
@@ -63,7 +60,7 @@ def test_a_large_result_comes_though_one_node_cannot_reach_the_shared_store(tmp_
 @pytest.mark.parametrize(
     "lost",
     [
-        pytest.param("large", marks=NO_COMMIT),
+        "large",
         pytest.param("all", id="control"),
     ],
 )

@@ -88,7 +88,6 @@ CLOCKS = pytest.mark.parametrize("offset_s", [1200, 120], ids=["twenty_minutes",
 
 
 @CLOCKS
-@known_bug("jobs-one-wrong-clock-on-s3", match="'state': 'running'")
 @repeated(8)
 def test_one_wrong_clock_holds_up_no_window_on_s3(s3_server, tmp_path, offset_s):
     with machines_on_s3(s3_server, tmp_path) as (apis, set_clock):
@@ -109,7 +108,6 @@ def test_one_wrong_clock_holds_up_no_window_on_s3(s3_server, tmp_path, offset_s)
 
 
 @CLOCKS
-@known_bug("jobs-one-wrong-clock-on-s3", match="until a batch has its reply")
 def test_one_wrong_clock_stops_no_ingest_on_s3(s3_server, tmp_path, offset_s):
     with machines_on_s3(s3_server, tmp_path) as (apis, set_clock):
         create(apis["a"], "1s", partitions=1)
@@ -124,7 +122,6 @@ def test_one_wrong_clock_stops_no_ingest_on_s3(s3_server, tmp_path, offset_s):
 
 
 @CLOCKS
-@known_bug("jobs-one-wrong-clock-on-s3", match="cannot read")
 def test_one_wrong_clock_fails_no_query_on_s3(s3_server, tmp_path, offset_s):
     for number in range(24):
         rows = pa.table({name: range(200_000) for name in "uvwxyz"})

@@ -7,13 +7,11 @@ import signal
 import pytest
 
 from support import s3
-from support.bugs import known_bug
 from support.flaky_proxy import running_flaky_proxy
 from support.machines import Nodes
 from support.processes import freeze, wait_until
 from support.scans import within
 
-LATE_MARKER = known_bug("programs-woken-node-marks-an-empty-output", match="has come back")
 
 
 @pytest.fixture(scope="module")
@@ -25,8 +23,8 @@ def server(tmp_path_factory):
 @pytest.mark.parametrize(
     ("marker", "fate"),
     [
-        pytest.param("_SUCCESS", signal.SIGCONT, marks=LATE_MARKER, id="success"),
-        pytest.param("_FIRSTLIGHT", signal.SIGCONT, marks=LATE_MARKER, id="claim"),
+        pytest.param("_SUCCESS", signal.SIGCONT, id="success"),
+        pytest.param("_FIRSTLIGHT", signal.SIGCONT, id="claim"),
         pytest.param("_SUCCESS", signal.SIGKILL, id="control"),
     ],
 )

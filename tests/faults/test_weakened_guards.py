@@ -34,7 +34,6 @@ def forbid_ptrace() -> None:
 
 
 @trigger("no-ptrace")
-@known_bug("programs-killed-member-without-ptrace", match="'key': '1'.*, where")
 def test_a_killed_member_of_a_pipeline_never_shortens_an_answer(tmp_path, triggered):
     lines = folder_of(tmp_path / "input", {"in.txt": "a\nb\nc\nd\ne\n"})
     mapper = f"sh -c 'if mkdir {tmp_path}/once; then head -n 1; kill -9 $$; fi; cat' | cat"

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.small_jobs import cluster_in, commands, ending, last_event, submit, write_lines
 
 KEEP = {"keep.txt": "k\n"}
@@ -47,7 +47,6 @@ def test_a_task_whose_own_temporary_file_is_deleted_is_run_again(cluster, tmp_pa
 
 
 @pytest.mark.parametrize("pattern", ["*.tmp", control("*.log")])
-@known_bug("programs-cleaner-drops-records", match="it counted")
 def test_a_task_is_run_again_if_a_cleaner_takes_only_its_temporary_file(cluster, tmp_path, pattern):
     clean = f"find {cluster.nodes[0].dir / 'programs'} -name '{pattern}' -delete"
     found = int(run(cluster, tmp_path, f"cat > held.tmp; mkdir {tmp_path}/done && {clean}; cat held.tmp | cat"))

@@ -38,7 +38,6 @@ if __name__ == "__main__":
 
 
 @pytest.mark.parametrize("mapper", ["per_batch", "per_record"], ids=["batches", "control"])
-@known_bug("programs-batches-differ-on-a-rerun", match="not deterministic")
 @repeated(3)
 def test_a_python_mapper_of_batches_can_be_run_again(tmp_path, mapper):
     """Losing the checkpoints makes it certain that chunks are mapped again. A kill alone does so now and then."""

@@ -63,6 +63,12 @@ pub struct Settings {
     #[arg(long)]
     pub allow_plain_text: bool,
 
+    /// Run users' commands even where ptrace is forbidden. A killed member of a pipeline may then shorten an answer.
+    // It gains no speed, and is off because it risks wrong answers (journal 692). Turn it on only if ptrace cannot be
+    // allowed, and the commands check their own pipelines, as `set -o pipefail` does.
+    #[arg(long)]
+    pub allow_untraced_commands: bool,
+
     /// How many jobs the cluster may run at once, and one user half as many. A submit beyond that is told to wait.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_JOBS)]
     pub max_jobs: usize,
@@ -186,6 +192,7 @@ impl Settings {
             secrets: None,
             tls: false,
             allow_plain_text: false,
+            allow_untraced_commands: false,
             max_jobs: DEFAULT_MAX_JOBS,
             etcd: Vec::new(),
             store: None,

@@ -33,6 +33,11 @@ pub trait Host: Send + Sync {
     /// A folder for scratch files, which a program must remove by itself.
     fn scratch(&self) -> PathBuf;
 
+    /// Whether the operator lets commands run where they cannot be traced.
+    fn allows_untraced_commands(&self) -> bool {
+        false
+    }
+
     /// Stores, for all the job's nodes, an input on which the command in this role has succeeded.
     fn store_sound_input(&self, role: &str, input: &[Bytes]) -> Result<()>;
 

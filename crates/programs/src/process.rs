@@ -100,7 +100,7 @@ pub(super) struct TaskIo<'a> {
 impl Process {
     /// Starts `command` in `folder`, and in a group of its own. It must read one empty line before it forks, which is
     /// sent once it is being traced.
-    pub(super) fn start(mut command: Command, folder: TaskFolder, resident: bool) -> io::Result<Process> {
+    pub(super) fn start(mut command: Command, folder: TaskFolder, resident: bool, may_be_untraced: bool) -> io::Result<Process> {
         let mut reaper = Command::new(SHELL);
         reaper.args(["-c", REAPER]).env_clear().current_dir(folder.path()).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
@@ -116,7 +116,7 @@ impl Process {
         };
         // A resident process ends each task's output itself, so it cannot be cut short unnoticed.
         if !resident {
-            group.tracer = Tracer::attach(child.id())?;
+            group.tracer = Tracer::attach(child.id(), may_be_untraced)?;
         }
         // This fails only if the process has ended, which its first task reports.
         _ = stdin.write_all(b"\n");

@@ -10,6 +10,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -42,14 +43,18 @@ struct Unpacked {
 pub(super) struct TaskFolder {
     folder: TempDir,
     unpacked: Arc<Unpacked>,
+    /// The time of the working folder when the process started.
+    prepared_at: SystemTime,
 }
 
 /// What has become of a [`TaskFolder`].
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Condition {
     Intact,
     /// Only the working folder has gone, or a link in it. The command may have done that itself.
     Cleared,
+    /// The command made files of its own, and then did not find some file. A cleaner may have taken just that one.
+    Incomplete,
     Lost,
 }
 
@@ -59,12 +64,15 @@ impl Scratch {
     }
 
     pub(super) fn task_folder(&self) -> io::Result<TaskFolder> {
-        let task = TaskFolder { unpacked: self.unpacked()?, folder: self.new_folder()? };
+        let mut task = TaskFolder { unpacked: self.unpacked()?, folder: self.new_folder()?, prepared_at: SystemTime::now() };
         File::create(task.folder.path().join(CANARY))?;
         fs::create_dir(task.path())?;
         for name in self.files.keys() {
             symlink(task.unpacked.folder.path().join(name), task.path().join(name))?;
         }
+        // File times are coarse, so the folder's is set back, for any change to show.
+        File::open(task.path())?.set_modified(task.prepared_at - Duration::from_secs(2))?;
+        task.prepared_at = fs::metadata(task.path())?.modified()?;
         Ok(task)
     }
 
@@ -105,6 +113,11 @@ impl TaskFolder {
     /// The process's working folder, which starts with nothing but a link to each of the job's files.
     pub(super) fn path(&self) -> PathBuf {
         self.folder.path().join(WORK)
+    }
+
+    /// Whether anything has been created or deleted in the working folder.
+    pub(super) fn has_been_used(&self) -> bool {
+        fs::metadata(self.path()).and_then(|it| it.modified()).ok() != Some(self.prepared_at)
     }
 
     pub(super) fn condition(&self) -> Condition {

@@ -57,8 +57,8 @@ pub(super) struct Shell {
     /// Resident processes that have no task, by their command.
     idle: Mutex<HashMap<String, Vec<Process>>>,
     scratch: Scratch,
-    /// The commands that are known to remove their own folder, or a link in it.
-    clearing_commands: Mutex<HashSet<String>>,
+    /// The commands that are known to leave their own folder in a condition other than intact.
+    habits: Mutex<HashSet<(String, Condition)>>,
     write_rules: WriteRules,
     /// They are created for the first task, if this machine allows it.
     namespaces: OnceLock<Option<Mutex<Namespaces>>>,
@@ -75,7 +75,7 @@ impl Shell {
             scratch: Scratch::new(host.scratch(), files),
             host,
             idle: Mutex::default(),
-            clearing_commands: Mutex::default(),
+            habits: Mutex::default(),
             write_rules: setup.write_rules.clone(),
             namespaces: OnceLock::new(),
         }
@@ -155,7 +155,7 @@ impl Shell {
             )));
         }
         // No accident clears just the working folder of every attempt.
-        self.clearing_commands.lock().insert((*command).to_owned());
+        self.habits.lock().extend(damages.iter().map(|&damage| ((*command).to_owned(), damage)));
         Ok(())
     }
 
@@ -187,6 +187,9 @@ impl Shell {
             Ok(()) | Err(TaskError::Program(_)) if let Some(damage) = self.damage(&process, task.command) => {
                 return Err(TaskError::Folder(damage));
             }
+            Ok(()) if stderr.has_missed_a_file && !resident && process.folder.has_been_used() && !self.has_habit(task.command, Condition::Incomplete) => {
+                return Err(TaskError::Folder(Condition::Incomplete));
+            }
             outcome => outcome?,
         }
         if resident {
@@ -207,11 +210,11 @@ impl Shell {
 
     /// The condition of a process's folder, unless that is as `command` leaves it.
     fn damage(&self, process: &Process, command: &str) -> Option<Condition> {
-        match process.folder.condition() {
-            Condition::Intact => None,
-            Condition::Cleared if self.clearing_commands.lock().contains(command) => None,
-            damage => Some(damage),
-        }
+        Some(process.folder.condition()).filter(|&it| it != Condition::Intact && !self.has_habit(command, it))
+    }
+
+    fn has_habit(&self, command: &str, condition: Condition) -> bool {
+        self.habits.lock().contains(&(command.to_owned(), condition))
     }
 
     fn start(&self, task: &CommandTask<'_>) -> io::Result<Process> {
@@ -241,7 +244,7 @@ impl Shell {
                 }
                 None => (command, Vec::new()),
             };
-        Process::start(command, folder, self.commands.resident)
+        Process::start(command, folder, self.commands.resident, self.host.allows_untraced_commands())
     }
 }
 
@@ -260,6 +263,8 @@ struct Stderr {
     lines: VecDeque<String>,
     bytes: usize,
     lines_dropped: u64,
+    /// Whether any line reports `ENOENT`. Commands run in a fixed locale, so its text is known.
+    has_missed_a_file: bool,
 }
 
 impl LineSink for Stderr {
@@ -270,6 +275,7 @@ impl LineSink for Stderr {
             self.bytes -= usize::from(self.lines.pop_back_if(|last| last.is_empty()).is_some());
             count(&mut self.counters, group.as_bytes(), name.as_bytes(), amount);
         } else if !line.starts_with("reporter:status:") {
+            self.has_missed_a_file |= line.contains("No such file");
             self.bytes += line.len() + 1;
             self.lines.push_back(line.into_owned());
             while let Some(oldest) = self.lines.pop_front_if(|_| self.bytes > LOGGED_BYTES) {

@@ -33,8 +33,9 @@ static WARNING: Once = Once::new();
 pub(super) struct Tracer(JoinHandle<io::Result<Option<String>>>);
 
 impl Tracer {
-    /// Attaches to `root`, which must not have started any process yet. `None` where tracing is forbidden.
-    pub(super) fn attach(root: u32) -> io::Result<Option<Tracer>> {
+    /// Attaches to `root`, which must not have started any process yet. Where tracing is forbidden it fails, or
+    /// gives `None` if tracing `is_optional`.
+    pub(super) fn attach(root: u32, is_optional: bool) -> io::Result<Option<Tracer>> {
         let (root, (attached, outcome)) = (root as pid_t, mpsc::sync_channel(1));
         let thread = thread::Builder::new().name("tracer".to_owned()).spawn(move || {
             request(libc::PTRACE_SEIZE, root, libc::PTRACE_O_TRACEFORK | libc::PTRACE_O_TRACEVFORK)?;
@@ -46,6 +47,12 @@ impl Tracer {
             return Ok(Some(tracer));
         }
         if let Err(error) = tracer.finish() {
+            if !is_optional {
+                return Err(io::Error::other(format!(
+                    "this node may not use ptrace ({error}), so a killed member of a pipeline would go unnoticed. \
+                     Allow ptrace, or accept that with --allow-untraced-commands"
+                )));
+            }
             WARNING.call_once(|| {
                 tracing::warn!(%error, "a killed member of a command's pipeline goes unnoticed; allow ptrace");
             });

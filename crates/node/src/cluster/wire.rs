@@ -12,6 +12,7 @@ use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
 use firstlight_protocol::{
     Assignment, HealthMessage, MapTaskId, Pull, ReduceTask, Report, Slice, Vitals, WaitlistMessage,
 };
+use firstlight_storage::meta::Version;
 use firstlight_storage::streams::PlacedBatch;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub(crate) enum Message {
     Polled(JobId),
     /// The stored job state names the receiver as the coordinator.
     HandOver(JobId),
+    /// The sender coordinates the job, but cannot replace this version of its state.
+    Relieve(JobId, Option<Version>),
     /// One node's failure detector speaks to another's.
     Health(Vitals, HealthMessage),
     /// One node's waitlist speaks to another's.

@@ -22,6 +22,7 @@ mod garbage;
 mod late_records;
 mod latency;
 mod registry;
+mod relief;
 mod runner;
 mod stop_timer;
 mod takeover;

@@ -20,6 +20,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use tokio::time::{sleep, timeout};
 
 use super::events::{self, ArrowAnswer};
+use super::relief::{Awaited, PendingWrite};
 use super::waitlist::WaitlistDriver;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
@@ -120,9 +121,10 @@ impl CoordinatorRunner {
     ) -> Result<Option<StoredJobState>, Failure> {
         let map_tasks = job_state.map_tasks.len();
         tracing::debug!(job = %job.id, job_state.revision, job_state.commit.seq, map_tasks, "storing a job state");
+        let write = PendingWrite { membership: &self.membership, exchange: &self.exchange, job: job.id, previous };
         // If the output or the result cannot be saved, the job state that is stored says that the job failed instead.
         if job_state.ending == Some(Ending::Finished) {
-            let assemble = output::assemble(&job.plan, job_state.epoch, parts);
+            let assemble = write.run(Awaited::ObjectStore, output::assemble(&job.plan, job_state.epoch, parts));
             if let Err(ending) = self.save_unless_cancelled(&job, assemble).await {
                 (job_state.ending, answer) = (Some(ending), None);
             }
@@ -140,7 +142,7 @@ impl CoordinatorRunner {
                 && self.records.quota.may_inline(&job.plan.user, bytes)
             {
                 inline_result = Some(event.to_bytes());
-            } else if let Err(ending) = self.save_unless_cancelled(&job, saving).await {
+            } else if let Err(ending) = self.save_unless_cancelled(&job, write.run(Awaited::ObjectStore, saving)).await {
                 let is_stopped = ending == Ending::Stopped;
                 job_state.ending = Some(ending);
                 last_event = events::last_event(&job, &job_state, None);
@@ -149,14 +151,16 @@ impl CoordinatorRunner {
         }
         self.metrics.job_state_writes.inc();
         let (began, inline_bytes) = (self.clock.now(), inline_result.as_ref().map_or(0, Bytes::len));
-        let stored = self.records.replace_job_state(job.id, previous, &job_state, inline_result).await?;
+        let storing = self.records.replace_job_state(job.id, previous, &job_state, inline_result);
+        let stored = write.run(Awaited::MetadataStore, storing).await?;
         let Some(version) = stored else { return Ok(None) };
         self.metrics.job_state_write_seconds.observe((self.clock.now() - began).as_secs_f64());
         if let Some(ending) = &job_state.ending {
             let summary = short_summary(job.id, &job.plan, &job_state, &self.membership.members());
             self.records.quota.note(&job.plan, (encode(&(&job_state, summary)).len() + inline_bytes) as u64);
             let why = if let Ending::Failed(why) = ending { Some(why) } else { None };
-            tracing::info!(job = %job.id, user = job.plan.user, state = state_of(&job_state), why, "a job has ended");
+            let (state, digest) = (state_of(&job_state), job_state.commit.totals.digest.0);
+            tracing::info!(job = %job.id, user = job.plan.user, state, why, digest, "a job has ended");
             self.metrics.jobs_ended.get_or_create(&[("state", state_of(&job_state))]).inc();
         }
         // A spilled result does not fit in an event, and `final` must not be sent before the output is in place.

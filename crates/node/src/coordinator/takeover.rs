@@ -19,6 +19,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use super::registry::{Claim, CoordinatorInput, CoordinatorRegistry};
+use super::relief;
 use super::runner::CoordinatorRunner;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::health::HealthMonitor;
@@ -168,6 +169,22 @@ impl Takeover {
         warn_of(job, self.check_handed_job(job).await);
     }
 
+    /// Takes over a job whose coordinator says that it cannot replace the state at `stuck_at`, if the fault is that node's.
+    pub(crate) async fn relieve(self: Arc<Self>, job: JobId, stuck_at: Option<Version>) {
+        let relieve = async {
+            if relief::can_do_better(&self.records, &self.membership, job).await
+                && let Some(hint) = self.records.hint_of(job).await?
+                && let Some(claim) = Claim::new(&self.registry, job)
+                && let job_state = self.records.job_state(job).await?
+                && job_state.as_ref().map(|stored| stored.version) == stuck_at
+            {
+                self.coordinate(claim, job, hint, job_state, Some(Reason::CutOff)).await?;
+            }
+            Ok(())
+        };
+        warn_of(job, relieve.await);
+    }
+
     /// Checks a job whose state may name this node before its hint does.
     async fn check_handed_job(self: &Arc<Self>, job: JobId) -> Result<(), Failure> {
         if let Some(hint) = self.records.hint_of(job).await? {
@@ -207,6 +224,12 @@ impl Takeover {
             TakeoverStep::CheckLease(_) => Some(Reason::LeaseExpired),
             TakeoverStep::TakeOver(reason) => reason,
         };
+        self.coordinate(claim, job, hint, job_state, reason).await
+    }
+
+    /// Starts a coordinator here, if the job has a plan that is this build's to run or to end.
+    async fn coordinate(&self, claim: Claim, job: JobId, hint: Stored<Hint>, job_state: Option<Stored<JobState>>, reason: Option<Reason>) -> Result<(), Failure> {
+        let (records, id, members) = (&self.records, self.membership.id(), self.membership.members());
         let (planned, is_cancelled) = tokio::try_join!(records.plan_and_build(job), records.is_cancelled(job))?;
         let Some((build, plan)) = planned else {
             return if Utc::now() - hint.value.written > PLAN_TIMEOUT {

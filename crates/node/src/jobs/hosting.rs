@@ -56,6 +56,7 @@ pub(crate) struct Hosting {
     scratch: PathBuf,
     /// The rules for every job's commands, but for those of the tables.
     write_rules: WriteRules,
+    allows_untraced_commands: bool,
     node_name: String,
     stopping: CancellationToken,
     run_store: RunStore,
@@ -90,6 +91,7 @@ impl Hosting {
             registry,
             scratch,
             write_rules,
+            allows_untraced_commands: settings.allow_untraced_commands,
             node_name: settings.name.clone(),
             stopping,
             run_store,
@@ -191,6 +193,7 @@ impl Hosting {
             pool: self.pool.clone(),
             run_store: self.run_store.clone(),
             scratch: self.scratch.clone(),
+            allows_untraced_commands: self.allows_untraced_commands,
             store: store.clone(),
             runtime: Handle::current(),
             logged_bytes: AtomicUsize::new(0),
@@ -264,12 +267,17 @@ struct JobHost {
     pool: Pool,
     run_store: RunStore,
     scratch: PathBuf,
+    allows_untraced_commands: bool,
     store: SharedStore,
     runtime: Handle,
     logged_bytes: AtomicUsize,
 }
 
 impl Host for JobHost {
+    fn allows_untraced_commands(&self) -> bool {
+        self.allows_untraced_commands
+    }
+
     fn pause(&self) -> Result<(), Failure> {
         self.pool.yield_to_foreground()?;
         match self.ended.iter().any(CancellationToken::is_cancelled) {

@@ -112,6 +112,7 @@ impl Router {
                 }
             }
             Message::HandOver(job) => self.spawn(self.takeover.clone().take_over(job)),
+            Message::Relieve(job, stuck_at) => self.spawn(self.takeover.clone().relieve(job, stuck_at)),
             Message::Polled(job) => drop(self.coordinators.tell(job, CoordinatorInput::Polled)),
             Message::Cancel(job) => {
                 self.coordinators.tell(job, CoordinatorInput::Cancel);

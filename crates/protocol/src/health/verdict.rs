@@ -43,7 +43,7 @@ reasons! {
     Silent, "silent", "it does not answer pings";
     Unconfirmed, "unconfirmed", "it does not confirm its assignments";
     Unreachable, "unreachable", "other nodes cannot exchange data with it";
-    CutOff, "cut_off", "it cannot reach nodes that others can";
+    CutOff, "cut_off", "it cannot reach nodes, or a store, that others can";
     Starved, "starved", "it gets far less processor time than other nodes";
     SlowShuffle, "slow_shuffle", "it exchanges data far more slowly than other reducers";
     SlowReduce, "slow_reduce", "its partial result is far later than the others";

@@ -45,3 +45,27 @@ fn a_nondeterministic_job_ends_if_the_starved_node_that_it_waited_for_has_nothin
         assert!(matches!(&ending, Some(Ending::Failed(why)) if why.contains("not deterministic")), "{ending:?}");
     }
 }
+
+/// The reducers that stay have read the lost one's part of a constant stage, and its successor makes that part otherwise.
+#[test]
+fn a_job_fails_rather_than_mix_two_attempts_of_a_stage() {
+    for seed in 0..REPETITIONS {
+        let faults = vec![for_good(40, Victim::ReduceTasks(1..2), Harm::Crash)];
+        let calm = Scenario { nondeterministic_stages: true, ..stages::staged(Scenario::calm(seed), seconds(1) / 5) };
+        let outcome = Scenario { faults, ..calm }.run();
+        assert_eq!(outcome.violation, None);
+        let ending = outcome.job_state.unwrap().ending;
+        assert!(matches!(&ending, Some(Ending::Failed(why)) if why.contains("a stage that was run again")), "{ending:?}");
+    }
+}
+
+#[test]
+fn a_query_fails_rather_than_rebuild_a_reducer_from_other_rows() {
+    for seed in 0..REPETITIONS {
+        let faults = vec![for_good(40, Victim::ReduceTasks(1..2), Harm::Crash)];
+        let outcome = Scenario { is_program: false, ..nondeterministic(seed, faults) }.run();
+        assert_eq!(outcome.violation, None);
+        let ending = outcome.job_state.unwrap().ending;
+        assert!(matches!(&ending, Some(Ending::Failed(why)) if why.contains("query is not deterministic")), "{ending:?}");
+    }
+}

@@ -116,7 +116,10 @@ impl ScanReader {
         let mut unsampled = sample.map(|sample| sample.unsampled_rows(block)).transpose()?;
         let retiring = sample.filter(|_| self.retires);
         let mut drawn = retiring.map(|sample| sample.drawn_rows(block)).transpose()?;
-        while let Some(batch) = batches.next_packed() {
+        let packed = std::iter::from_fn(|| batches.next_packed());
+        #[cfg(test)]
+        let packed = packed.flat_map(crate::tests::reruns::rebatched);
+        for batch in packed {
             let batch = batch?;
             let wanted = unsampled.as_mut().map(|rows| rows.next_rows(batch.num_rows())).transpose()?;
             if let (Some(sample), Some(drawn), Some(wanted)) = (retiring, &mut drawn, &wanted) {

@@ -8,6 +8,7 @@ mod planning;
 mod proportions;
 mod refresh;
 mod repeatable;
+pub(crate) mod reruns;
 mod stages;
 mod unknowns;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_compute::runs::{Limits, RunStore};
-use firstlight_compute::{Coverage, HashRange, Page, Pages, Program, Result, StageInput, Task};
+use firstlight_compute::{Coverage, HashRange, Page, Pages, Program, Repeatable, Result, StageInput, Task, digest};
 use firstlight_model::{Input, Options, Plan};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use super::{BLOCKS, ROWS, Warehouse, count, parse};
 
 /// `depot` is a hot key with a flood of NULLs; `kg` has NULLs; `id` is unique.
-const QUERIES: &[&str] = &[
+pub(super) const QUERIES: &[&str] = &[
     "SELECT a.depot, count(*), sum(b.kg) FROM scans a JOIN scans b ON a.id = b.id + 1 GROUP BY 1",
     "SELECT count(*), count(b.id) FROM scans a LEFT JOIN scans b ON a.kg = b.kg AND b.id < a.id - 20000",
     "SELECT count(*), count(a.id) FROM (SELECT * FROM scans WHERE id < 900) a RIGHT JOIN scans b ON a.kg = b.kg",
@@ -87,10 +87,16 @@ impl StageInput for Paged {
 
 /// Runs a plan's stages on the maps' `state`, and returns every partition's partial result.
 pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, coverage: &Coverage) -> Result<Vec<Bytes>> {
+    // With few pages, some are larger than a hash window. With many, page boundaries fall inside buckets.
+    Ok(run_paged(program, plan, state, coverage, if plan.reducers == 1 { 3 } else { 1 << 10 })?.0)
+}
+
+/// The same with each input in so many `input_pages`. It also returns the digest of each task whose output is checked.
+pub(super) fn run_paged(program: &dyn Program, plan: &Plan, state: Option<Page>, coverage: &Coverage, input_pages: u32) -> Result<(Vec<Bytes>, Vec<u64>)> {
     let folder = TempDir::new().unwrap();
     let run_store = RunStore::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
     let mut outputs: Vec<Option<Page>> = Vec::new();
-    let mut partials = Vec::new();
+    let (mut partials, mut digests) = (Vec::new(), Vec::new());
     for (code, stage) in program.stages().iter().zip(0..) {
         let mut pages = Vec::new();
         for partition in 0..plan.reducers {
@@ -102,8 +108,7 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
                     Input::Partitioned(stage) => own_part(&outputs[stage as usize]),
                     Input::Broadcast(stage) => outputs[stage as usize].clone(),
                 };
-                // With few pages, some are larger than a hash window. With many, page boundaries fall inside buckets.
-                Arc::new(Paged(page, if plan.reducers == 1 { 3 } else { 1 << 10 }))
+                Arc::new(Paged(page, input_pages))
             };
             let made = code.run(Task {
                 partition,
@@ -115,12 +120,17 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
             })?;
             match plan.stage_graph.is_last(stage) {
                 true => partials.push(program.reduce(made, coverage)?),
-                false => pages.extend(made.collect::<Result<Vec<_>>>()?),
+                false => {
+let made = made.collect::<Result<Vec<_>>>()?;
+let is_checked = code.repeatable() != Repeatable::Unchecked && !made.is_empty();
+digests.push(if is_checked { digest::of_slices(&code.combine(&made)?, plan.reducers) } else { 0 });
+pages.extend(made);
+}
             }
         }
         outputs.push((!pages.is_empty()).then(|| code.combine(&pages)).transpose()?);
     }
-    Ok(partials)
+    Ok((partials, digests))
 }
 
 fn in_stages(reducers: u32) -> Options {

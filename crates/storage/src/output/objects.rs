@@ -4,12 +4,14 @@
 //! once each has been seen there. Every step is idempotent, and may be run by any node at any time.
 //!
 //! In place of an epoch's folder there is a manifest of its parts. On HDFS, publishing renames them into one folder,
-//! and that to the target. On S3, the target is first claimed with a conditional put, which only one job can win, and
-//! the store then copies the parts into it. A folder that is claimed but has no `_SUCCESS` is refused as a table.
+//! and that to the target. On S3, a job first wins a lock beside the target with a conditional put. The store then copies the
+//! claim, the parts and `_SUCCESS` out of the staging folder, so once that is discarded a zombie can put nothing in the
+//! target. A folder that is claimed but has no `_SUCCESS` is refused as a table.
 
 use firstlight_model::Failure;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{Error, ObjectStoreExt, PutMode};
+use object_store::path::Path;
+use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::io::AsyncWriteExt;
 
 use super::{CLAIM, Part, Publication, SUCCESS};
@@ -36,12 +38,21 @@ impl ObjectOutput {
     /// so a zombie must delete what it has just written.
     pub fn check_open(self) -> Result<(), Failure> {
         wait(async move {
-            if self.staging.join(OPEN)?.head().await?.is_some() {
-                return Ok(());
-            }
-            self.staging.clear().await?;
-            Err(Failure::Permanent(format!("cannot write the output {}: {} is gone", self.target, self.staging)))
+            self.ensure_open().await
         })
+    }
+
+    async fn ensure_open(&self) -> Result<(), Failure> {
+        if self.staging.join(OPEN)?.head().await?.is_some() {
+            return Ok(());
+        }
+        self.clear().await?;
+        Err(Failure::Permanent(format!("cannot write the output {}: {} is gone", self.target, self.staging)))
+    }
+
+    async fn clear(&self) -> Result<(), Failure> {
+        self.staging.clear().await?;
+        self.unlock().await
     }
 
     pub fn assemble(self, epoch: u32, parts: &[Part]) -> Result<(), Failure> {
@@ -57,6 +68,8 @@ impl ObjectOutput {
                 Ok(Publication::InPlace) => Ok(Publication::InPlace),
                 // The first node to publish goes on to discard the parts, which can make the others fail.
                 _ if self.is_published().await? => Ok(Publication::InPlace),
+                // Its user may since have taken the output away.
+                _ if self.manifest_of(epoch)?.head().await?.is_none() => Ok(Publication::InPlace),
                 outcome => outcome,
             }
         })
@@ -70,7 +83,7 @@ impl ObjectOutput {
         wait(async move {
             let open = self.staging.join(OPEN)?;
             found(open.store().delete(open.key()).await).map_err(|error| open.failure("delete", error))?;
-            self.staging.clear().await
+            self.clear().await
         })
     }
 
@@ -111,24 +124,55 @@ impl ObjectOutput {
             // On HDFS this folder is private to the job, and the final rename decides who gets the target.
             return self.mark(&claim, owner.into()).await.map(|()| true);
         }
-        match claim.store().put_opts(claim.key(), owner.into(), PutMode::Create.into()).await {
-            Err(Error::AlreadyExists { .. }) => match get(&claim).await? {
-                Some(holder) => Ok(holder == self.staging.to_string()),
-                // S3 also refuses a put while another is under way, which may be a hedge of this very one.
-                None => Err(Failure::Transient(format!("cannot write {claim}: another write of it is under way"))),
-            },
-            outcome => outcome.map(|_| true).map_err(|error| claim.failure("write", error)),
+        if !self.lock().await? {
+            return self.holds(folder).await;
         }
+        let is_ours = match get(&claim).await? {
+            Some(holder) => holder == owner,
+            None => self.mark(&claim, owner.into()).await.map(|()| true)?,
+        };
+        self.unlock().await.map(|()| is_ours)
     }
 
-    /// Writes a marker file. The HDFS client writes a temporary file beside its destination, which a crash or a race
-    /// would leave in the output, so there the marker is written in the staging folder and renamed.
-    async fn mark(&self, marker: &Address, bytes: Vec<u8>) -> Result<(), Failure> {
-        if !marker.has_folders() {
-            return put(marker, bytes).await;
+    /// Takes the lock under which the target is claimed, unless another job has it. A copy cannot be conditional.
+    async fn lock(&self) -> Result<bool, Failure> {
+        let (lock, owner) = (self.lock_address(), self.staging.to_string());
+        match lock.store().put_opts(lock.key(), owner.clone().into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) => {}
+            outcome => return outcome.map(|_| true).map_err(|error| lock.failure("write", error)),
         }
+        // S3 also refuses a put while another is under way, which may be a hedge of this very one.
+        let busy = || Failure::Transient(format!("cannot write {lock}: another write of it is under way"));
+        let (seen, holder) = (lock.head().await?.ok_or_else(busy)?, get(&lock).await?.ok_or_else(busy)?);
+        let rival = Address::parse(&String::from_utf8_lossy(&holder))?;
+        let Some(rival) = rival.filter(|it| holder != owner && it.is_in_store_of(&lock)) else { return Ok(holder == owner) };
+        if rival.join(OPEN)?.head().await?.is_some() {
+            return Ok(false);
+        }
+        // A zombie of a job that has ended took the lock, and died before it could give it back.
+        let mode = PutMode::Update(UpdateVersion { e_tag: seen.e_tag, version: seen.version });
+        lock.store().put_opts(lock.key(), owner.into(), mode.into()).await.map(|_| true).map_err(|_| busy())
+    }
+
+    async fn unlock(&self) -> Result<(), Failure> {
+        let lock = self.lock_address();
+        if !lock.has_folders() && get(&lock).await?.is_some_and(|holder| holder == self.staging.to_string()) {
+            found(lock.store().delete(lock.key()).await).map_err(|error| lock.failure("delete", error))?;
+        }
+        Ok(())
+    }
+
+    fn lock_address(&self) -> Address {
+        let (folder, name) = self.target.key().as_ref().rsplit_once('/').unwrap_or(("", self.target.key().as_ref()));
+        self.target.at(Path::parse(format!("{folder}/.{name}.lock")).expect("its letters are those of a valid key"))
+    }
+
+    /// Writes a marker file in the staging folder, and moves it into place. The HDFS client writes a temporary file beside
+    /// its destination, which a crash or a race would otherwise leave in the output.
+    async fn mark(&self, marker: &Address, bytes: Vec<u8>) -> Result<(), Failure> {
         let draft = self.staging.join(&format!("marker-{:032x}", rand::random::<u128>()))?;
         put(&draft, bytes).await?;
+        self.ensure_open().await?;
         move_into_place(&draft, marker).await
     }
 

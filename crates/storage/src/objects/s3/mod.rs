@@ -9,14 +9,15 @@ mod credentials;
 mod odd_keys;
 
 use std::error::Error;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 use std::{env, fmt, fs, io};
 
 use async_trait::async_trait;
+use chrono::{DateTime, TimeDelta, Utc};
 use firstlight_gate::{Gate, Outcome, Priority, Repeat, Request};
-use http::header::{HOST, RANGE};
-use http::{Method, StatusCode};
+use http::header::{DATE, HOST, RANGE};
+use http::{HeaderMap, Method, StatusCode};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
@@ -43,6 +44,8 @@ const BULK_BYTES: u64 = 1 << 20;
 
 /// All buckets are at the same servers, and so share one gate.
 static GATE: OnceLock<Gate> = OnceLock::new();
+
+static CLOCK_WARNING: Once = Once::new();
 
 /// A client for a bucket, configured by the `AWS_*` variables, and its gate.
 pub(super) fn open(bucket: &str) -> Result<(AmazonS3, Gate), Box<dyn Error>> {
@@ -144,6 +147,11 @@ impl GatedClient {
                 async move { Ok(this.route.gate.run(described, |server| this.attempt(request.clone(), server)).await) },
             );
         match running.await {
+            // The gate gives up on no other refusal. As a reply, this would pass for a lasting fault of the credentials.
+            Ok(Err(Some(Ok(reply)))) if reply.status() == StatusCode::FORBIDDEN => {
+                let why = "the store refuses the time of this node's requests; set its clock";
+                Err(HttpError::new(HttpErrorKind::Unknown, io::Error::other(why)))
+            }
             Ok(Ok(reply) | Err(Some(reply))) => reply,
             _ => Err(HttpError::new(HttpErrorKind::Timeout, io::Error::other("the store does not answer"))),
         }
@@ -175,7 +183,7 @@ impl GatedClient {
             }
             let (head, body) = self.client.execute(request).await?.into_parts();
             let body = body.bytes().await?;
-            is_passing_trouble = may_pass(head.status, &body);
+            is_passing_trouble = may_pass(head.status, &body) || is_refused_for_clock(head.status, &head.headers, &body);
             Ok(HttpResponse::from_parts(head, if is_listing { odd_keys::escape_listing(body) } else { body }.into()))
         };
         let reply: Reply = exchange.await;
@@ -212,6 +220,21 @@ fn may_pass(status: StatusCode, body: &[u8]) -> bool {
     }
     status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED
         || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
+}
+
+/// Whether the store refuses a request for the time in its signature. It is then as good as away, for this node alone.
+fn is_refused_for_clock(status: StatusCode, headers: &HeaderMap, body: &[u8]) -> bool {
+    // The reply to a HEAD has no body, so there only its date can tell. S3 allows 15 minutes.
+    let is_far_off = || {
+        let date = headers.get(DATE).and_then(|date| DateTime::parse_from_rfc2822(date.to_str().ok()?).ok());
+        date.is_some_and(|date| (Utc::now() - date.to_utc()).abs() > TimeDelta::minutes(14))
+    };
+    let is_refused = status == StatusCode::FORBIDDEN
+        && (s3_code(str::from_utf8(body).unwrap_or_default()) == "RequestTimeTooSkewed" || body.is_empty() && is_far_off());
+    if is_refused {
+        CLOCK_WARNING.call_once(|| tracing::warn!("S3 refuses this node's requests for their time; set its clock"));
+    }
+    is_refused
 }
 
 fn range_bytes(request: &HttpRequest) -> Option<u64> {
