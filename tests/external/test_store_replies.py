@@ -141,7 +141,6 @@ def test_one_wrong_clock_fails_no_query_on_s3(s3_server, tmp_path, offset_s):
 
 
 @pytest.mark.parametrize("case", ["damaged_reply", "control"])
-@known_bug("tables-damaged-reply-is-cached", match="is corrupt")
 def test_a_streams_file_that_s3_once_served_damaged_is_fetched_again(s3_server, tmp_path, case):
     def damage(path: str, content: bytes) -> bytes:
         return (

@@ -13,7 +13,6 @@ from support.processes import freeze, wait_until
 from support.scans import within
 
 
-
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
     with s3.running_s3(tmp_path_factory.mktemp("s3")) as server:

@@ -41,6 +41,8 @@ def test_a_damaged_index_is_named_and_adding_the_table_again_mends_it(tmp_path):
         cluster.add_table("t", table)
         cluster.down()
         flip_a_bit(largest_below(cluster.folder, "indexes"), 0.5)
+        # Otherwise the same index would be made again.
+        (table / "a.parquet").rename(table / "b.parquet")
         cluster.up()
         assert "the index of table t is damaged" in cluster.fail("sql", sql)
         cluster.add_table("t", table)

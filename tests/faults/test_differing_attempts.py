@@ -1,4 +1,4 @@
-"""Two attempts at one chunk or stage give the same digest from any source, and never meet in an answer if they differ."""
+"""Two attempts at a chunk or stage have one digest from any source, and never meet in an answer if they differ."""
 
 import random
 import re

@@ -11,7 +11,6 @@ import pytest
 
 from support import data, s3
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.processes import kill
 from support.slow_jobs import slow
@@ -101,7 +100,6 @@ def test_nodes_still_spill_after_their_folders_were_lost(tmp_path, scans, loss):
 
 
 @pytest.mark.parametrize("case", ["never_queried", "control_queried_before"])
-@known_bug("jobs-unpinned-sample-index-is-lost", match="assert .the index of")
 def test_a_query_goes_on_without_a_sample_whose_index_is_lost(tmp_path, scans, case):
     """One object is lost, before the job is submitted. No node is restarted."""
     sql = "SELECT depot, count(*) AS n FROM scans GROUP BY depot"
@@ -121,7 +119,6 @@ def test_a_query_goes_on_without_a_sample_whose_index_is_lost(tmp_path, scans, c
 
 
 @pytest.mark.parametrize("stall_s", [pytest.param(12, id="stall"), pytest.param(1, id="control_brief_stall")])
-@known_bug("sql-slow-store-changes-a-limit", match=r"assert \[\{'code'")
 def test_a_slow_store_changes_no_rows_of_a_limit(tmp_path, stall_s):
     sql = "SELECT code FROM scans WHERE id > (SELECT max(id) FROM scans) - 100000 LIMIT 3"
     rows = data.select("SELECT (unit(i, 1) * 1e9)::INT AS code, i AS id FROM range(2000000) t(i)")

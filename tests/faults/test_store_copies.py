@@ -213,7 +213,6 @@ def test_windows_that_are_published_after_an_accepted_loss_stay(cluster, case):
 
 
 @pytest.mark.parametrize("file", ["windows", "empty", "control"])
-@known_bug("streams-derived-file-is-not-remade", match="its checksums")
 def test_a_damaged_file_that_can_be_made_again_is(cluster, file):
     api = cluster.api
     create(api, "1s", partitions=1, idle="1s")

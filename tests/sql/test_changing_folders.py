@@ -224,7 +224,6 @@ def test_a_file_with_new_rows_is_not_taken_for_a_compaction(cluster, tmp_path, c
 
 
 @pytest.mark.parametrize("case", ["control", "damaged"])
-@known_bug("tables-damaged-index-is-not-remade", match="is damaged in the store")
 def test_a_damaged_index_is_made_again(tmp_path, case):
     with running_cluster(Firstlight(), tmp_path, nodes=1, memory="1GiB") as cluster:
         batches = small_files(cluster, tmp_path / "files", [1000, 1100])

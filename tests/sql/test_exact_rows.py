@@ -252,14 +252,18 @@ def sampled(both):
     return both
 
 
-@known_bug("sql-sample-changes-ties", match=r"assert \[\{'batch'")
 def test_a_sample_changes_no_exact_answer(sampled):
     assert sampled.rows(TIED.format("by_id")) == sampled.rows(TIED.format("unsampled"))
 
 
-@known_bug("sql-sample-changes-ties", match=r"assert \[\{'batch'")
 def test_a_blocking_run_gives_the_same_answer(sampled):
     assert sampled.rows(TIED.format("by_id")) == sampled.rows(TIED.format("by_id"), blocking=True)
+
+
+@pytest.mark.parametrize("ending", ["", "LIMIT 3"])
+def test_a_sample_changes_no_order_of_groups(sampled, ending):
+    sql = TIED.replace("ORDER BY n DESC LIMIT 3", ending)
+    assert sampled.rows(sql.format("by_id")) == sampled.rows(sql.format("unsampled"))
 
 
 def test_control_with_no_sample(sampled):

@@ -100,7 +100,12 @@ pub(super) struct TaskIo<'a> {
 impl Process {
     /// Starts `command` in `folder`, and in a group of its own. It must read one empty line before it forks, which is
     /// sent once it is being traced.
-    pub(super) fn start(mut command: Command, folder: TaskFolder, resident: bool, may_be_untraced: bool) -> io::Result<Process> {
+    pub(super) fn start(
+        mut command: Command,
+        folder: TaskFolder,
+        resident: bool,
+        may_be_untraced: bool,
+    ) -> io::Result<Process> {
         let mut reaper = Command::new(SHELL);
         reaper.args(["-c", REAPER]).env_clear().current_dir(folder.path()).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;

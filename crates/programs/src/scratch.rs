@@ -64,7 +64,8 @@ impl Scratch {
     }
 
     pub(super) fn task_folder(&self) -> io::Result<TaskFolder> {
-        let mut task = TaskFolder { unpacked: self.unpacked()?, folder: self.new_folder()?, prepared_at: SystemTime::now() };
+        let mut task =
+            TaskFolder { unpacked: self.unpacked()?, folder: self.new_folder()?, prepared_at: SystemTime::now() };
         File::create(task.folder.path().join(CANARY))?;
         fs::create_dir(task.path())?;
         for name in self.files.keys() {

@@ -187,7 +187,12 @@ impl Shell {
             Ok(()) | Err(TaskError::Program(_)) if let Some(damage) = self.damage(&process, task.command) => {
                 return Err(TaskError::Folder(damage));
             }
-            Ok(()) if stderr.has_missed_a_file && !resident && process.folder.has_been_used() && !self.has_habit(task.command, Condition::Incomplete) => {
+            Ok(())
+                if stderr.has_missed_a_file
+                    && !resident
+                    && process.folder.has_been_used()
+                    && !self.has_habit(task.command, Condition::Incomplete) =>
+            {
                 return Err(TaskError::Folder(Condition::Incomplete));
             }
             outcome => outcome?,

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use firstlight_model::{Failure, NodeId, TargetFrontier};
-use firstlight_protocol::{lineage, 
+use firstlight_protocol::{
     Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobState, Published, Reason, Report, Time, Verdict,
-    successor_in_larger_build,
+    lineage, successor_in_larger_build,
 };
 
 use crate::checks::{Answer, POISONED};
@@ -251,7 +251,9 @@ impl World {
         let verdict = match unsealed {
             Err(failure) if answer.commit.complete => Err(failure),
             Err(_) => Ok(Verdict::NoAnswer),
-            Ok(()) if self.scenario.damages_partial_results && answer.commit.complete && is_unmoved => Err(Failure::Transient("spilled rows are damaged".to_owned())),
+            Ok(()) if self.scenario.damages_partial_results && answer.commit.complete && is_unmoved => {
+                Err(Failure::Transient("spilled rows are damaged".to_owned()))
+            }
             Ok(()) => self.verdict_on(&answer),
         };
         let delay = self.rng.about(self.scenario.reduce_time);

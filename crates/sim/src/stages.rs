@@ -68,7 +68,13 @@ fn record(stage: StageId, partition: Partition, inputs: &[Vec<ChunkId>]) -> Chun
 }
 
 impl World {
-    pub(crate) fn run_stage(&mut self, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>, lineage: Digest) {
+    pub(crate) fn run_stage(
+        &mut self,
+        run: StageRun,
+        commit: Option<Commit>,
+        inputs: Vec<Gathered<Data>>,
+        lineage: Digest,
+    ) {
         let reduce_task = run.reduce_task;
         let stage = run.stage_output.stage;
         let stage_graph = &self.spec.stage_graph;
@@ -97,7 +103,9 @@ impl World {
         self.compute(reduce_task.node, delay, move |world| {
             drop(inputs);
             let outcome = world.try_work(poisoned).map(|()| match is_last {
-                true => StageResult::PartialResult(lineage::seal(data::encode(reduce_task.partition, &[made]), lineage)),
+                true => {
+                    StageResult::PartialResult(lineage::seal(data::encode(reduce_task.partition, &[made]), lineage))
+                }
                 false => StageResult::Output(world.heap.run_set(None, vec![made]), data::digest(made, variant)),
             });
             world.tell_worker(reduce_task.node, |worker, now| worker.on_stage_run(now, run, outcome));
@@ -146,7 +154,8 @@ impl World {
     }
 
     fn serve_pull(&mut self, id: NodeId, pull: Pull, call: Rc<PendingCall<Served>>, timeout: Duration) {
-        let Some(Gathered { label, digest, pieces }) = self.tell_worker(id, |worker, _| worker.output(&pull)).flatten() else {
+        let Some(Gathered { label, digest, pieces }) = self.tell_worker(id, |worker, _| worker.output(&pull)).flatten()
+        else {
             let Some(left) = timeout.checked_sub(OUTPUT_LOOK) else {
                 self.mark(Mark::OutputAwaited);
                 return self.reply(call, Some(None));

@@ -169,8 +169,11 @@ fn refuse_lost_branches(plan: &Plan, tables: &Tables) -> error::Result<()> {
 /// Makes the stored plan, after putting into a batch query the values that can be read for it now. Also returns that query.
 fn with_constants(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
     mixed_zones::check(request, &query)?;
-    let (query, constants) =
-        if request.skip_constants { (query, Constants::default()) } else { Constants::find(query)? };
+    let (query, constants) = if request.skip_constants && !planning::sample::has_bare_limit(&query.plan)? {
+        (query, Constants::default())
+    } else {
+        Constants::find(query)?
+    };
     let (query, mut plan) = match query.window_call.clone() {
         Some(call) => continuous::plan(request, &query, tables, &call).map(|plan| (query, plan))?,
         None => forms::with_best_sample(request, query, tables)?,

@@ -142,7 +142,8 @@ impl CoordinatorRunner {
                 && self.records.quota.may_inline(&job.plan.user, bytes)
             {
                 inline_result = Some(event.to_bytes());
-            } else if let Err(ending) = self.save_unless_cancelled(&job, write.run(Awaited::ObjectStore, saving)).await {
+            } else if let Err(ending) = self.save_unless_cancelled(&job, write.run(Awaited::ObjectStore, saving)).await
+            {
                 let is_stopped = ending == Ending::Stopped;
                 job_state.ending = Some(ending);
                 last_event = events::last_event(&job, &job_state, None);

@@ -228,7 +228,14 @@ impl Takeover {
     }
 
     /// Starts a coordinator here, if the job has a plan that is this build's to run or to end.
-    async fn coordinate(&self, claim: Claim, job: JobId, hint: Stored<Hint>, job_state: Option<Stored<JobState>>, reason: Option<Reason>) -> Result<(), Failure> {
+    async fn coordinate(
+        &self,
+        claim: Claim,
+        job: JobId,
+        hint: Stored<Hint>,
+        job_state: Option<Stored<JobState>>,
+        reason: Option<Reason>,
+    ) -> Result<(), Failure> {
         let (records, id, members) = (&self.records, self.membership.id(), self.membership.members());
         let (planned, is_cancelled) = tokio::try_join!(records.plan_and_build(job), records.is_cancelled(job))?;
         let Some((build, plan)) = planned else {

@@ -139,8 +139,16 @@ impl Submitter {
         // A rush may swamp a slow node while its own submits are still being planned. Those are not refused.
         let arrived_in_overload = self.planner.pool.is_swamped();
         let planning = async {
+            let plan_and_pin = async {
+                let mut planned = Box::pin(self.planner.plan(id, user, submission.clone(), None)).await?;
+                if !self.runner.catalog.copy_pinned_indexes(&planned.plan).await {
+                    planned = Box::pin(self.planner.plan(id, user, submission, None)).await?;
+                    self.runner.catalog.copy_pinned_indexes(&planned.plan).await;
+                }
+                Ok::<_, Failure>(planned)
+            };
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission, None)));
+            let planned = abandoned.run_until_cancelled(Box::pin(plan_and_pin));
             let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
@@ -169,7 +177,6 @@ impl Submitter {
         }
 
         let plan = Arc::new(plan);
-        self.runner.catalog.copy_pinned_indexes(&plan).await;
         // Register as the job's coordinator before the hint is stored. Otherwise this node could see a hint that names
         // it for a job that it does not coordinate, and begin a takeover.
         let claim = Claim::new(&self.coordinators, id);

@@ -20,8 +20,8 @@ use super::reducer::Reducer;
 use super::stage_input::{Pulled, StageInput};
 use super::{Gathered, Worker, WorkerAction};
 use crate::{
-    Assignment, Commit, Digest, JobSpec, Pull, ReduceTask, StageOutputId, StageProgress, StageReport, StageRun, StageSlice,
-    Stall, Task, Time, Timeouts,
+    Assignment, Commit, Digest, JobSpec, Pull, ReduceTask, StageOutputId, StageProgress, StageReport, StageRun,
+    StageSlice, Stall, Task, Time, Timeouts,
 };
 
 /// The result of running a stage.

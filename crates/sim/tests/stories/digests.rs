@@ -55,7 +55,10 @@ fn a_job_fails_rather_than_mix_two_attempts_of_a_stage() {
         let outcome = Scenario { faults, ..calm }.run();
         assert_eq!(outcome.violation, None);
         let ending = outcome.job_state.unwrap().ending;
-        assert!(matches!(&ending, Some(Ending::Failed(why)) if why.contains("a stage that was run again")), "{ending:?}");
+        assert!(
+            matches!(&ending, Some(Ending::Failed(why)) if why.contains("a stage that was run again")),
+            "{ending:?}"
+        );
     }
 }
 
@@ -66,6 +69,9 @@ fn a_query_fails_rather_than_rebuild_a_reducer_from_other_rows() {
         let outcome = Scenario { is_program: false, ..nondeterministic(seed, faults) }.run();
         assert_eq!(outcome.violation, None);
         let ending = outcome.job_state.unwrap().ending;
-        assert!(matches!(&ending, Some(Ending::Failed(why)) if why.contains("query is not deterministic")), "{ending:?}");
+        assert!(
+            matches!(&ending, Some(Ending::Failed(why)) if why.contains("query is not deterministic")),
+            "{ending:?}"
+        );
     }
 }

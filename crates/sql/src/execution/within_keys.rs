@@ -18,7 +18,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::aggregate::READ_WHOLE;
 use firstlight_compute::aggregate::hash_keys;
-use firstlight_compute::{digest, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer};
+use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, digest};
 use firstlight_model::{BlockId, Chunk, Failure, Plan, Scan};
 use firstlight_storage::tables::SampleDesign;
 
@@ -67,7 +67,8 @@ pub(crate) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
         schema: query.answer_schema(),
         reader: ScanReader::new(&parts.scan, plan, &vec![true; parts.scan.columns.len()])?,
         design: sample.design().clone(),
-        scan: plan.scan.clone(), partitions: plan.reducers,
+        scan: plan.scan.clone(),
+        partitions: plan.reducers,
         // A window or a join over some of a key's rows may put it in a group that does not exist.
         outer: OuterAggregate::new(&parts.outer, plan, &query.columns, estimator, false)?,
         caveats: Caveats::new(&Scaling::of(&parts.outer, plan)?, &query.columns),

@@ -16,6 +16,7 @@ use firstlight_compute::{HashRange, Page, budget};
 use super::cardinality::Cardinality;
 use super::in_memory::{rows_in, scan_of};
 use super::limits::MAX_BYTES;
+use super::order::is_in_hash_order;
 use super::scan_filter::ScanFilter;
 use super::window::months;
 use super::{
@@ -242,7 +243,12 @@ pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatc
             grouping.finalize(&[grouping.page_of(input)?])
         }
         (LogicalPlan::Sort(sort), [input]) => {
-            Order::new(&sort.expr, plan.schema())?.first(input, RowLimit::of(plan)?.fetch)
+            let order = if is_in_hash_order(&sort.input) { Order::canonical } else { Order::new };
+            order(&sort.expr, plan.schema())?.first(input, RowLimit::of(plan)?.fetch)
+        }
+        (LogicalPlan::Limit(limit), [input]) if is_in_hash_order(&limit.input) => {
+            let slice = RowLimit::of(plan)?;
+            Ok(Order::canonical(&[], plan.schema())?.first(input, slice.end())?.slice(slice.skip, slice.fetch))
         }
         (LogicalPlan::Limit(_), [input]) => RowLimit::of(plan).map(|slice| input.slice(slice.skip, slice.fetch)),
         (_, [input]) if let Some(shared) = SharedInput::of(plan) => {

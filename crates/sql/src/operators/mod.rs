@@ -69,7 +69,7 @@ pub(super) use self::join_index::any_null;
 pub(super) use self::key_filter::KeyFilter;
 pub(super) use self::metered::is_cheap_call;
 pub(super) use self::monotone::Monotone;
-pub(super) use self::order::{Order, RowLimit};
+pub(super) use self::order::{Order, RowLimit, is_in_hash_order};
 pub(super) use self::partitioned_join::PartitionedJoin;
 pub(super) use self::pipeline::Pipeline;
 pub(super) use self::pruning::Pruner;

@@ -113,3 +113,15 @@ impl RowLimit {
         self.skip.saturating_add(self.fetch)
     }
 }
+
+/// Whether `plan` gives an aggregate's groups in the order of their hashes. A plan with reducers gives them in
+/// [canonical](Order::canonical) order, so one without must do the same wherever the order shows.
+pub(crate) fn is_in_hash_order(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Aggregate(node) => !node.group_expr.is_empty(),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+            is_in_hash_order(plan.inputs()[0])
+        }
+        _ => false,
+    }
+}

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::budget;
 use firstlight_model::{BlockId, BlockSet};
@@ -117,4 +118,16 @@ fn search_for_limit(plan: &LogicalPlan, split: &PlanSplit) -> Result<BlockSet> {
         }
     }
     Ok(needed)
+}
+
+/// Whether `plan` has a `LIMIT` that any rows of a scan satisfy. Which those are depends on all that the planner reads.
+pub(crate) fn has_bare_limit(plan: &LogicalPlan) -> Result<bool> {
+    fn reaches_a_scan(node: &LogicalPlan) -> bool {
+        match node {
+            LogicalPlan::TableScan(_) => true,
+            LogicalPlan::Sort(_) | LogicalPlan::Aggregate(_) => false,
+            _ => node.inputs().into_iter().any(reaches_a_scan),
+        }
+    }
+    Ok(plan.exists(|node| Ok(matches!(node, LogicalPlan::Limit(_)) && reaches_a_scan(node)))?)
 }

@@ -92,7 +92,13 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
 }
 
 /// The same with each input in so many `input_pages`. It also returns the digest of each task whose output is checked.
-pub(super) fn run_paged(program: &dyn Program, plan: &Plan, state: Option<Page>, coverage: &Coverage, input_pages: u32) -> Result<(Vec<Bytes>, Vec<u64>)> {
+pub(super) fn run_paged(
+    program: &dyn Program,
+    plan: &Plan,
+    state: Option<Page>,
+    coverage: &Coverage,
+    input_pages: u32,
+) -> Result<(Vec<Bytes>, Vec<u64>)> {
     let folder = TempDir::new().unwrap();
     let run_store = RunStore::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
     let mut outputs: Vec<Option<Page>> = Vec::new();
@@ -121,11 +127,11 @@ pub(super) fn run_paged(program: &dyn Program, plan: &Plan, state: Option<Page>,
             match plan.stage_graph.is_last(stage) {
                 true => partials.push(program.reduce(made, coverage)?),
                 false => {
-let made = made.collect::<Result<Vec<_>>>()?;
-let is_checked = code.repeatable() != Repeatable::Unchecked && !made.is_empty();
-digests.push(if is_checked { digest::of_slices(&code.combine(&made)?, plan.reducers) } else { 0 });
-pages.extend(made);
-}
+                    let made = made.collect::<Result<Vec<_>>>()?;
+                    let is_checked = code.repeatable() != Repeatable::Unchecked && !made.is_empty();
+                    digests.push(if is_checked { digest::of_slices(&code.combine(&made)?, plan.reducers) } else { 0 });
+                    pages.extend(made);
+                }
             }
         }
         outputs.push((!pages.is_empty()).then(|| code.combine(&pages)).transpose()?);

@@ -37,9 +37,7 @@ impl ObjectOutput {
     /// Fails if the staging folder has been discarded. Call it after each upload: a store creates folders implicitly,
     /// so a zombie must delete what it has just written.
     pub fn check_open(self) -> Result<(), Failure> {
-        wait(async move {
-            self.ensure_open().await
-        })
+        wait(async move { self.ensure_open().await })
     }
 
     async fn ensure_open(&self) -> Result<(), Failure> {
@@ -145,7 +143,9 @@ impl ObjectOutput {
         let busy = || Failure::Transient(format!("cannot write {lock}: another write of it is under way"));
         let (seen, holder) = (lock.head().await?.ok_or_else(busy)?, get(&lock).await?.ok_or_else(busy)?);
         let rival = Address::parse(&String::from_utf8_lossy(&holder))?;
-        let Some(rival) = rival.filter(|it| holder != owner && it.is_in_store_of(&lock)) else { return Ok(holder == owner) };
+        let Some(rival) = rival.filter(|it| holder != owner && it.is_in_store_of(&lock)) else {
+            return Ok(holder == owner);
+        };
         if rival.join(OPEN)?.head().await?.is_some() {
             return Ok(false);
         }

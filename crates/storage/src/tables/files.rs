@@ -273,6 +273,7 @@ impl OpenFile {
     pub fn failure(&self, symptom: impl Display) -> Failure {
         let cause = self.check_unchanged().err().or_else(|| self.0.read_failure.get().cloned());
         cause.unwrap_or_else(|| {
+            self.remote().inspect(|remote| remote.evict());
             if self.0.has_checksums {
                 return damaged(&self.identity().path, symptom);
             }

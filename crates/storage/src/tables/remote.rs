@@ -4,6 +4,7 @@
 //! memory. A block's reader declares its extents in advance. Any other read fetches the file's tail or a read-ahead
 //! window.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -33,6 +34,8 @@ struct Buffers {
     extents: Vec<BufferedRange>,
     /// The result of the latest read that those did not cover.
     window: BufferedRange,
+    /// Every range that was read through the cache.
+    read: BTreeSet<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -67,7 +70,9 @@ impl RemoteFile {
     pub fn buffer(&self, ranges: Vec<Range<u64>>) -> Result<(), Failure> {
         let extents = self.extents(ranges);
         let read = extents.iter().zip(self.version.read(&extents)?);
-        self.held.lock().extents = read.map(|(range, bytes)| BufferedRange { start: range.start, bytes }).collect();
+        let mut held = self.held.lock();
+        held.read.extend(extents.iter().map(|range| (range.start, range.end)));
+        held.extents = read.map(|(range, bytes)| BufferedRange { start: range.start, bytes }).collect();
         Ok(())
     }
 
@@ -85,17 +90,25 @@ impl RemoteFile {
             _ => wanted.start..wanted.end.max(wanted.start + length).min(self.size_bytes),
         };
         let bytes = self.version.read(std::slice::from_ref(&window))?.remove(0);
+        held.read.insert((window.start, window.end));
         held.window = BufferedRange { start: window.start, bytes };
         Ok(held.window.from(&wanted).unwrap_or_default())
     }
 
     /// Drops the copies of a `damaged` range that were read, and fetches it again. The object may have been restored since.
     pub fn read_again(&self, damaged: Range<u64>) -> Result<Bytes, Failure> {
-        let Buffers { extents, window } = std::mem::take(&mut *self.held.lock());
+        let Buffers { extents, window, .. } = std::mem::take(&mut *self.held.lock());
         for copy in extents.iter().chain([&window]).filter(|copy| copy.from(&damaged).is_some()) {
             self.version.evict(&(copy.start..copy.start + copy.bytes.len() as u64));
         }
         self.version.read_uncached(damaged)
+    }
+
+    /// Evicts all that was read of a file that cannot be decoded, since the damage may have happened on the way here.
+    pub fn evict(&self) {
+        std::mem::take(&mut self.held.lock().read)
+            .into_iter()
+            .for_each(|(start, end)| self.version.evict(&(start..end)));
     }
 }
 

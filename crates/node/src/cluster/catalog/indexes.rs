@@ -9,12 +9,13 @@ use firstlight_model::stored::decode;
 use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::streams::TableSnapshot;
-use firstlight_storage::tables::{IndexRoot, Part, Table};
+use firstlight_storage::tables::{IndexRoot, Occasion, Part, Table, source_of};
 use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::caches::IndexKey;
 use super::index_parts::read_index_blob;
+use super::source_record::SourceRecord;
 use super::{Catalog, CatalogEntry, PREFIX};
 use crate::cluster::blobs;
 
@@ -104,14 +105,30 @@ impl Catalog {
         self.relay.put(&index_name(table.version()), root).await.map(|()| table)
     }
 
-    /// Reads an index from the store. A saved table's is made again if it is lost.
+    /// Reads an index from the store. One that is lost is made again, if the table's files still give just that one.
     async fn load_index(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
         match self.read_index(name, version).boxed().await {
             Err(lost @ Failure::Permanent(_)) => {
-                let table = self.recompute_index(name, version).boxed().await?.ok_or(lost)?;
+                let table = match self.recompute_index(name, version).boxed().await? {
+                    Some(saved) => saved,
+                    None => self.index_source_again(name, version).boxed().await?.ok_or(lost)?,
+                };
                 Ok(self.attach_caches(self.write_index(table, &[]).boxed().await?))
             }
             read => read,
+        }
+    }
+
+    /// Indexes an added table's source afresh. A version is a digest of its index, so an equal one shows that nothing has
+    /// been forgotten, such as which files were held back.
+    async fn index_source_again(&self, name: &str, version: TableVersion) -> Result<Option<Table>, Failure> {
+        let entry = self.entry(&name.to_lowercase()).await?.filter(|entry| entry.version == version);
+        let Some(SourceRecord { definition: Some(definition), .. }) = entry.map(|entry| entry.source) else {
+            return Ok(None);
+        };
+        match run_blocking(move || source_of(&definition)?.snapshot(None, Occasion::Add)).await {
+            Err(failure) if failure.is_retryable() => Err(failure),
+            outcome => Ok(outcome.ok().map(|snapshot| snapshot.table).filter(|table| table.version() == version)),
         }
     }
 

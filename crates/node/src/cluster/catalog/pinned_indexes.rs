@@ -25,19 +25,24 @@ pub(crate) fn pinned_index_name(index: TableVersion) -> String {
 
 impl Catalog {
     /// Sees that each segment which `plan` pins has its copy. A node looks only once for each, and no job fails for it.
-    pub(crate) async fn copy_pinned_indexes(self: &Arc<Self>, plan: &Plan) {
+    /// Returns `false` if an index turns out to be lost. A plan that is made after that does without the sample.
+    pub(crate) async fn copy_pinned_indexes(self: &Arc<Self>, plan: &Plan) -> bool {
         let pinned = plan.sampled.iter().chain(&plan.whole).flat_map(|table| &table.sample).copied();
         let unseen = Vec::from_iter(pinned.filter(|id| self.copied_segments.get(id).is_none()));
         if unseen.is_empty() {
-            return;
+            return true;
         }
         unseen.iter().for_each(|&id| self.copied_segments.insert(id, ()));
-        let this = self.clone();
+        let (this, to_copy) = (self.clone(), unseen.clone());
         let copying = tokio::spawn(async move {
-            for id in unseen {
-                if let Err(failure) = copy_index(&this.store, id).await {
-                    tracing::warn!(%failure, "cannot copy the index of a table's sample");
-                    this.copied_segments.remove(&id);
+            for id in to_copy {
+                match copy_index(&this.store, id).await {
+                    Ok(true) => {}
+                    Ok(false) => _ = this.lost_segments.lock().insert(id),
+                    Err(failure) => {
+                        tracing::warn!(%failure, "cannot copy the index of a table's sample");
+                        this.copied_segments.remove(&id);
+                    }
                 }
             }
         });
@@ -45,15 +50,19 @@ impl Catalog {
         if !self.relay.is_in_use() {
             _ = self.store.unless_away(async { Ok(tokio::time::timeout(COPY_WAIT_MAX, copying).await) }).await;
         }
+        !unseen.iter().any(|id| self.lost_segments.lock().contains(id))
     }
 }
 
-async fn copy_index(store: &SharedStore, id: SegmentId) -> Result<(), Failure> {
+/// Returns whether there is a copy now.
+async fn copy_index(store: &SharedStore, id: SegmentId) -> Result<bool, Failure> {
     let name = pinned_index_name(id.index);
-    if store.list(&name).await?.is_empty()
-        && let Some(bytes) = blobs::get(store, &index_name(id.index)).await?
-    {
-        blobs::put(store, &name, bytes).await?;
+    if store.list(&name).await?.is_empty() {
+        match blobs::get_twice(store, &index_name(id.index)).await {
+            Ok(Some(bytes)) => blobs::put(store, &name, bytes).await?,
+            Ok(None) | Err(Failure::Damaged(_)) => return Ok(false),
+            Err(failure) => return Err(failure),
+        }
     }
-    Ok(())
+    Ok(true)
 }

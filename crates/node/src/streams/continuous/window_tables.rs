@@ -18,6 +18,7 @@ use firstlight_protocol::Published;
 use firstlight_sql::{Request, Tables};
 use firstlight_storage::tables::Table;
 use futures::{StreamExt, TryStreamExt};
+use tokio::task::spawn_blocking;
 
 use super::ContinuousPlanner;
 use super::names::{job_behind, job_in};
@@ -55,7 +56,7 @@ impl ContinuousPlanner {
         Ok(())
     }
 
-    /// The table of job `id`'s published windows, whose missing files are written now.
+    /// The table of job `id`'s published windows, whose missing files, and those with damaged footers, are written now.
     async fn table_of(&self, id: JobId, request: &Request) -> Result<Option<Arc<Table>>, Failure> {
         let (plan, job_state) = tokio::try_join!(self.records.plan(id), self.records.job_state(id))?;
         // A program may read data that analysts cannot, so others see its windows only if its author gave them a name.
@@ -69,8 +70,31 @@ impl ContinuousPlanner {
         let job = self.jobs.share(id, Arc::new(plan));
         let schema = self.loader.schema(&job).await?;
 
-        let (store, folder) = (self.records.store(), format!("windows/{id}/table/{:016x}-{LAYOUT}", job.plan.nonce));
-        let (stored, mut paths) = (store.list(&folder).await?, Vec::new());
+        // The last column is for failed windows' errors. It is left out while it is empty, unless the query asks for it.
+        let is_named = request.sql.to_lowercase().contains(&TableFile::error_column(&schema));
+        let adjust = move |table: Table| if is_named { Ok(table) } else { table.without_last_column_if_null() };
+        let store = self.records.store();
+        let paths_of = |keys: &[String]| keys.iter().map(|key| store.location_of(key)).collect();
+        let keys = self.stored_files(&job, &published, &schema).await?;
+        match self.catalog.files(paths_of(&keys), adjust).await {
+            Err(Failure::Permanent(_)) => {}
+            outcome => return outcome.map(Some),
+        }
+        for key in keys {
+            let path = store.location_of(&key);
+            if let Ok(Err(Failure::Permanent(why))) = spawn_blocking(move || Table::index_file(path).map(drop)).await {
+                tracing::warn!(why, "writing a file of a table of windows again");
+                store.delete(&key).await?;
+            }
+        }
+        self.catalog.files(paths_of(&self.stored_files(&job, &published, &schema).await?), adjust).await.map(Some)
+    }
+
+    /// The keys of the files that hold the `published` windows. Those that are missing are written now.
+    async fn stored_files(&self, job: &Job, published: &Published, schema: &Schema) -> Result<Vec<String>, Failure> {
+        let (store, folder) =
+            (self.records.store(), format!("windows/{}/table/{:016x}-{LAYOUT}", job.id, job.plan.nonce));
+        let (stored, mut keys) = (store.list(&folder).await?, Vec::new());
         for seqs in files_for(published.count()) {
             let prefix = format!("{folder}/{}-{}-", seqs.start(), seqs.end());
             // The listing is sorted, so a binary search finds an existing file for this range of windows.
@@ -78,17 +102,11 @@ impl ContinuousPlanner {
             if !key.starts_with(&prefix) {
                 // Jobs pin files by modification time, so concurrent writers must not overwrite each other's file.
                 key = format!("{prefix}{:08x}.parquet", rand::random::<u32>());
-                store.put_file(&key, self.file_of(&job, &published, seqs, &schema).await?).await?;
+                store.put_file(&key, self.file_of(job, published, seqs, schema).await?).await?;
             }
-            paths.push(store.location_of(&key));
+            keys.push(key);
         }
-        // The last column is for failed windows' errors. It is left out while it is empty, unless the query asks for it.
-        let error_column = TableFile::error_column(&schema);
-        let is_named = request.sql.to_lowercase().contains(&error_column);
-        self.catalog
-            .files(paths, move |table| if is_named { Ok(table) } else { table.without_last_column_if_null() })
-            .await
-            .map(Some)
+        Ok(keys)
     }
 
     /// Encodes the windows numbered `seqs` as one Parquet file.

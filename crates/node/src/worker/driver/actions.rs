@@ -32,7 +32,9 @@ impl WorkerDriver {
             WorkerAction::Evaluate { reduce_task, commit, pieces } => {
                 self.spawn(this.evaluate(reduce_task, commit, pieces))
             }
-            WorkerAction::RunStage { run, commit, inputs, lineage } => self.spawn(this.run_stage(run, commit, inputs, lineage)),
+            WorkerAction::RunStage { run, commit, inputs, lineage } => {
+                self.spawn(this.run_stage(run, commit, inputs, lineage))
+            }
             WorkerAction::Pull { from, pull } => self.spawn(this.pull(from, pull)),
             WorkerAction::PartialResult { to, reduce_task, seq, bytes } => {
                 self.spawn(this.send_partial_result(to, reduce_task, seq, bytes))
@@ -105,7 +107,13 @@ impl WorkerDriver {
         self.step(|worker, _| worker.on_evaluated(reduce_task, outcome));
     }
 
-    async fn run_stage(self: Arc<Self>, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>, lineage: Digest) {
+    async fn run_stage(
+        self: Arc<Self>,
+        run: StageRun,
+        commit: Option<Commit>,
+        inputs: Vec<Gathered<Data>>,
+        lineage: Digest,
+    ) {
         let this = self.clone();
         // The stage queues under the worker's lock. So the same step tells the scheduler that the job has work, and a
         // job that is ending either refuses the stage or finds it in the queue.

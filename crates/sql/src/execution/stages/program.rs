@@ -64,7 +64,15 @@ pub(crate) fn load(
         .map
         .map(|(branch, output_mode)| StagedMapper::new(&branch, &output_mode, plan, buckets))
         .transpose()?;
-    Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, partitions: plan.reducers, stages, finalizer, estimates, caveats }))
+    Ok(Arc::new(StagedProgram {
+        schema: query.answer_schema(),
+        mapper,
+        partitions: plan.reducers,
+        stages,
+        finalizer,
+        estimates,
+        caveats,
+    }))
 }
 
 fn with_subqueries_evaluated(mut path: ScanPath) -> Result<ScanPath> {

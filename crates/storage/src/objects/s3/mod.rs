@@ -183,7 +183,8 @@ impl GatedClient {
             }
             let (head, body) = self.client.execute(request).await?.into_parts();
             let body = body.bytes().await?;
-            is_passing_trouble = may_pass(head.status, &body) || is_refused_for_clock(head.status, &head.headers, &body);
+            is_passing_trouble =
+                may_pass(head.status, &body) || is_refused_for_clock(head.status, &head.headers, &body);
             Ok(HttpResponse::from_parts(head, if is_listing { odd_keys::escape_listing(body) } else { body }.into()))
         };
         let reply: Reply = exchange.await;
@@ -230,7 +231,8 @@ fn is_refused_for_clock(status: StatusCode, headers: &HeaderMap, body: &[u8]) ->
         date.is_some_and(|date| (Utc::now() - date.to_utc()).abs() > TimeDelta::minutes(14))
     };
     let is_refused = status == StatusCode::FORBIDDEN
-        && (s3_code(str::from_utf8(body).unwrap_or_default()) == "RequestTimeTooSkewed" || body.is_empty() && is_far_off());
+        && (s3_code(str::from_utf8(body).unwrap_or_default()) == "RequestTimeTooSkewed"
+            || body.is_empty() && is_far_off());
     if is_refused {
         CLOCK_WARNING.call_once(|| tracing::warn!("S3 refuses this node's requests for their time; set its clock"));
     }

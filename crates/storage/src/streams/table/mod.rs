@@ -170,6 +170,12 @@ impl Stream {
         let names = parts.filter(|part| !part.is_gap()).map(|part| part.name.clone());
         let (files, indexes): (Vec<_>, _) =
             [FIRST_FILE.to_owned()].into_iter().chain(names).partition(|name| is_file(name));
+        // The first file has no records, so it is made again if it is damaged. If it is missing, more may be.
+        if let Err(Failure::Permanent(_)) = self.stores.part(kind.key(self.id(), FIRST_FILE)).await
+            && self.stores.store.size_of(&kind.key(self.id(), FIRST_FILE)).await.is_ok_and(|bytes| bytes > 0)
+        {
+            self.create_table(kind).await?;
+        }
         let parts = self.stores.parts(files.iter().map(|name| kind.key(self.id(), name)).collect()).await?;
         let index_of_files = off_the_runtime(move || Table::join_as(&schema, &parts, None)).await?.to_bytes();
         Ok(TableSnapshot { stream: self.id(), kind, indexes, files, index_of_files, encoded: None })
