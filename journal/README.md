@@ -84,6 +84,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 14 [Users' programs: trust them with as little as possible](14-programs-and-output.md)
 - 19 [Cutting SQL into stages](19-sql-stages.md)
 - 600 [Where rows go that may go anywhere](600-where-free-rows-go.md)
+- 690 [Digests for SQL](690-digests-for-sql.md)
+- 691 [A node that alone cannot write](691-a-node-that-alone-cannot-write.md)
+- 692 [What a pipeline hides](692-what-a-pipeline-hides.md)
+- 693 [Fencing an output's markers](693-fencing-an-outputs-markers.md)
 - 22 [What did not fit: hot keys, large answers and percentiles](22-what-did-not-fit.md)
 - 60 [An allow-list of syntax, and names that keep their meaning](60-allowed-syntax.md)
 - 66 [Containing a greedy query](66-containing-a-query.md)

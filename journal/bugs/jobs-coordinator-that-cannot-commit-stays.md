@@ -1,6 +1,6 @@
 # A job waits for as long as its coordinator can renew its lease, but cannot commit
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -13,4 +13,7 @@ seconds.
 **Cause.** `replace_job_state` in `node/src/cluster/records/jobs.rs` retries for ever, while the small renewals keep the lease. The node
 neither gives that up nor gives notice, and no standby looks at whether the job's state still advances.
 
-**Tried.** Nothing yet.
+**Fix.** A coordinator whose write has lasted 5 s [asks a peer to take its job](../691-a-node-that-alone-cannot-write.md). The peer does if etcd
+takes a write of its own, and the job's state has not moved 3 s later.
+
+**Cost.** Each job that such a node coordinates loses about 8 s. The node keeps its tasks, which need no etcd.

@@ -1,6 +1,6 @@
 # A job with a large result waits for as long as its coordinator alone cannot reach the shared store
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -14,4 +14,7 @@ outage. While a write is in flight the coordinator decides nothing (`is_storing`
 over, and nobody takes a job from a node that is heard and has a lease. By reading, `output::assemble` is the same, so an `--output` in S3
 and a saved table are too.
 
-**Tried.** Nothing yet.
+**Fix.** A coordinator whose write has lasted 5 s [asks a peer to take its job](../691-a-node-that-alone-cannot-write.md), if it is saving a
+result or an output and its node has stood aside.
+
+**Cost.** About 8 s for that job. Its successor finishes the answer again.

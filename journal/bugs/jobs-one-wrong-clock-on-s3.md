@@ -1,6 +1,6 @@
 # One node's wrong clock stops ingest and windows, and fails queries, if the store is S3
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of storage
@@ -9,6 +9,9 @@
 **How it showed.** With its clock 20 minutes ahead, S3 refused that node alone. It kept its roles: no batch was acknowledged, no window
 came, and queries said "check the credentials".
 
-**Cause.** A refusal counts as the store's answer, so the node never stands aside, and any 403 is permanent. (By reading.)
+**Cause.** A refusal counts as the store's answer, so the node never stands aside, and any 403 is permanent.
 
-**Tried.** Nothing yet.
+**Fix.** A refusal for the time of a signature counts as no answer, so the node [stands aside](../691-a-node-that-alone-cannot-write.md) as one
+that is cut off does, and `/readyz` gives 503. The reply to a `HEAD` has no code, so there its `Date` tells.
+
+**Cost.** If every node's clock is wrong, jobs wait as in an outage, where they failed at once. Each node's log says why.

@@ -1,6 +1,6 @@
 # A continuous Python mapper of batches ends as "not deterministic" when a chunk is mapped again
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of streams
@@ -8,6 +8,8 @@
 
 **How it showed.** A mapper that counts each batch by key failed its job after a kill.
 
-**Cause.** A chunk's batches differ between memory and the table, and are passed to the program as they are. (By reading.)
+**Cause.** A chunk's batches differ between memory and the table, and are passed to the program as they are.
 
-**Tried.** Nothing yet.
+**Fix.** A chunk's records in one pane are joined, and cut into batches of 8,192, wherever they were read.
+
+**Cost.** One copy of those records; not measured.

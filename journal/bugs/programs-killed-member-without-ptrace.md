@@ -1,6 +1,6 @@
 # Where `ptrace` is forbidden, a killed member of a pipeline shortens an exact answer
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the documented limits
@@ -8,6 +8,9 @@
 
 **How it showed.** It gave 1 line for 5.
 
-**Cause.** The death is seen only by tracing, and the node merely warns that it cannot. (By reading.)
+**Cause.** The death is seen only by tracing, and the node merely warns that it cannot.
 
-**Tried.** Nothing yet.
+**Fix.** A node that cannot trace a command refuses the task, so it moves to one that can. If none can, the job fails and says why. Python's
+jobs need no tracing. [The operator may opt out](../692-what-a-pipeline-hides.md) with `--allow-untraced-commands`.
+
+**Cost.** A cluster that forbids `ptrace` runs no commands until its operator acts.

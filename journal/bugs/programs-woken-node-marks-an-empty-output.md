@@ -1,6 +1,6 @@
 # A node that wakes writes `_SUCCESS` into an output in S3 that its user has taken away
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -14,4 +14,7 @@ requests.
 **Cause.** `claim` and `mark` in `storage/src/output/objects.rs` write to the target with no fence, and are retried. Unlike an upload,
 neither is followed by `check_open`.
 
-**Tried.** Nothing yet.
+**Fix.** Both markers are written in the staging folder, and the store copies them into the target. Once that folder is discarded, the copy
+fails. The conditional put has moved to [a lock beside the target](../693-fencing-an-outputs-markers.md).
+
+**Cost.** About 14 more requests for each output in S3, by counting. A zombie that dies at once may leave a hidden lock, which the next job takes over.

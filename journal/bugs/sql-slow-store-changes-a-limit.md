@@ -1,6 +1,6 @@
 # A slow store changes the rows of a `LIMIT`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of batch jobs
@@ -8,6 +8,8 @@
 
 **How it showed.** A `LIMIT 3` below a scalar subquery gave other rows while S3 stalled for 12 s.
 
-**Cause.** After 5 s the planner does without the subquery's value, and then chooses other blocks. (By reading.)
+**Cause.** After 5 s the planner does without the subquery's value, and then chooses other blocks.
 
-**Tried.** Nothing yet.
+**Fix.** A query with a `LIMIT` that is above no sort or aggregate is never planned without those values.
+
+**Cost.** Its submit waits for the store, as that of such a `LIMIT` with no subquery already did.

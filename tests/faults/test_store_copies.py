@@ -212,6 +212,19 @@ def test_windows_that_are_published_after_an_accepted_loss_stay(cluster, case):
     assert ([it["seq"] for it in seen], windows_after(api, job, 2, 2)) == ([3, 4], seen)
 
 
+@known_bug("streams-damaged-rows-of-windows", match="is corrupt")
+def test_a_file_of_windows_with_damaged_rows_is_made_again(cluster):
+    api = cluster.api
+    create(api, "1s", partitions=1, idle="1s")
+    publish(api, api.submit(PER_SECOND, name="busy"), 1)
+    rows = answer(api, "FROM busy")
+    cluster.down()
+    for found in cluster.store_folder.glob("windows/*/table/*/*.parquet"):
+        flip_a_bit(found, 20)
+    cluster.up()
+    assert within(10, lambda: answer(api, "FROM busy") == rows), answer(api, "FROM busy")
+
+
 @pytest.mark.parametrize("file", ["windows", "empty", "control"])
 def test_a_damaged_file_that_can_be_made_again_is(cluster, file):
     api = cluster.api

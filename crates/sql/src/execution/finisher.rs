@@ -14,7 +14,7 @@ use super::reducer::Reducer;
 use super::top_k::ROWS_IN_AN_ESTIMATE;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
-use crate::operators::{Grouping, Operator, RowBatch, Sink, local};
+use crate::operators::{Grouping, Operator, Order, RowBatch, Sink, is_in_hash_order, local};
 
 /// A second aggregate's state is merged this many groups at a time, so that only its top k is ever held whole.
 const GROUPS_IN_A_STEP: usize = 1 << 16;
@@ -129,6 +129,12 @@ impl Finisher {
             let mut inputs = others.clone();
             inputs.insert(operator.side, rows);
             rows = apply(&operator.plan, inputs)?;
+        }
+        if let Some((last, _)) = self.operators.last()
+            && self.operators.iter().any(|(operator, _)| matches!(operator.plan, LogicalPlan::Aggregate(_)))
+            && is_in_hash_order(&last.plan)
+        {
+            rows = Order::canonical(&[], last.plan.schema())?.first(&rows, usize::MAX)?;
         }
         let row_count = reducer.top_k.rows_in_answer(offered).unwrap_or(rows.count);
         Ok(AnswerRows { rows: if exact { rows } else { rows.slice(0, ROWS_IN_AN_ESTIMATE) }, row_count })
