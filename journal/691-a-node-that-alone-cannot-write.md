@@ -13,4 +13,5 @@ A coordinator that is stuck in a write cannot hand over, since that is a write t
 | Standbys watch whether each state advances | It adds reads for every job, all the time. |
 | **The coordinator asks a peer, which tries a write, waits, and takes over if the state has not moved** | About 8 s. |
 
-A refusal of one node's credentials is still a permanent failure. It cannot be told from a wrong setting on all nodes without asking peers before each such error.
+[Credentials that lapse](bugs/jobs-one-nodes-credentials-lapse.md) do not count as silence, since all nodes often share them, and jobs would then wait for ever. The node stands aside, but its
+requests fail at once, as passing failures.

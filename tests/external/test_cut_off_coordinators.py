@@ -10,8 +10,10 @@ from faults.chaos.sandbox import CLIENTS_ADDRESS, Network, drop
 from support import s3
 from support.api import Api
 from support.etcd import running_etcd
+from support.faulty_s3 import faulty_s3
 from support.machines import Nodes, run_in_sandbox
 from support.pause_points import held_in_scan
+from support.processes import wait_until
 from support.scans import within
 from support.valve import Valve
 
@@ -86,3 +88,24 @@ def with_packets_lost(folder: Path, lost: str) -> None:
                 job = apis["n3"].submit(f"SELECT id % 500 AS depot, count(*) FROM ids GROUP BY ALL {pause}")
                 faults.enter_context(network.ruled_by([rule], {}))
             assert_finishes(apis["n1"], job)
+
+
+def test_a_node_whose_credentials_lapse_stands_aside_and_fails_no_query(tmp_path, server):
+    for number in range(24):
+        server.write(f"cold/{number}.csv", b"id\n" + b"1\n" * 100_000)
+    with faulty_s3(server.port) as proxy, Nodes(tmp_path) as nodes:
+        api = nodes.start("a", server.variables)
+        lapsing = nodes.start("c", s3.variables(f"http://127.0.0.1:{proxy.port}"))
+        lapsing.json("PUT", "/v1/tables/cold", {"path": f"{server.url}/cold", "sample": "off"})
+
+        def draining() -> list[str]:
+            return [node["id"] for node in api.json("GET", "/v1/nodes") if node["draining"]]
+
+        with held_in_scan(0) as pause:
+            job = lapsing.submit(f"SELECT sum(id) AS n FROM cold {pause}")
+            proxy.chances = {"expired": 1}
+        *_, last = api.watch(job)
+        assert last.get("rows") == [{"n": 2_400_000}], last
+        wait_until(lambda: draining() == ["c"], "the node has stood aside")
+        proxy.chances = {}
+        wait_until(lambda: not draining(), "the node takes work again")

@@ -80,7 +80,8 @@ def test_random_queries_have_one_digest_from_the_sample_the_cache_and_the_table(
 def test_a_planted_difference_fails_the_job(tmp_path, tables, planted, expected):
     """The first estimate shows that every reducer has the lost one's part of `customers`, which a stage scans once."""
     sql = f"SELECT tier, count(*) AS n FROM scans LEFT JOIN customers USING (customer) GROUP BY 1 /* plant {planted} */"
-    with cluster_in(tmp_path, nodes=3, threads=1, memory="512MiB") as cluster:
+    patient = ("--timeout-scale", "5")  # On a busy machine, no work must move before the kill.
+    with cluster_in(tmp_path, nodes=3, threads=1, memory="512MiB", node_options=patient) as cluster:
         for name, path in tables.items():
             cluster.add_table(name, path)
         # With a file in the way there is no checkpoint, so the lost node's chunks must be mapped again.

@@ -21,7 +21,7 @@ use super::output::{Destination, destination, exact};
 use super::stages;
 use super::whole_keys::WholeKeys;
 use crate::analysis::split::PlanSplit;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::language::Query;
 use crate::operators::{Order, is_in_hash_order, local};
 use crate::physical::{FinalStep, PhysicalPlan};
@@ -176,8 +176,7 @@ impl Program for LocalProgram {
     fn finish(&self, _partitions: &[Bytes], _coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
         let mut rows = local::evaluate(&local::evaluate_subqueries(self.plan.clone())?)?;
         if is_in_hash_order(&self.plan) {
-            let order = Order::canonical(&[], self.plan.schema());
-            rows = order.and_then(|order| order.first(&rows, usize::MAX)).map_err(Error::from)?;
+            rows = Order::canonical(&[], self.plan.schema())?.first(&rows, usize::MAX)?;
         }
         Ok(exact(&self.columns, &AnswerRows { row_count: rows.count, rows }, &self.destination)?)
     }

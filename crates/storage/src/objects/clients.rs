@@ -59,6 +59,11 @@ impl StoreClient {
         Ok(client)
     }
 
+    /// Whether the store once accepted this process's credentials, and no longer does.
+    pub fn is_locked_out(&self) -> bool {
+        !self.has_folders() && s3::standing::have_credentials_lapsed()
+    }
+
     pub fn has_folders(&self) -> bool {
         self.name_nodes.is_some()
     }
@@ -91,14 +96,17 @@ pub fn is_backed_up() -> bool {
     one_client_per_gate().iter().any(|client| client.gate.is_away() || client.gate.statistics().waiting > 0)
 }
 
-/// The URLs of the stores that requests are waiting for, and that answer none of them.
+/// The URLs of the stores that requests are waiting for, and that answer none of them or have locked this node out.
 pub fn unanswering_stores() -> Vec<String> {
     let clients = one_client_per_gate().into_iter();
-    clients.filter(|it| it.gate.is_away() && !it.gate.is_idle()).map(|client| client.url.clone()).collect()
+    clients
+        .filter(|it| it.gate.is_away() && !it.gate.is_idle() || it.is_locked_out())
+        .map(|client| client.url.clone())
+        .collect()
 }
 
 /// Whether the store at `url` answers one request within `timeout`. The request goes ahead of any that are waiting, and
-/// even a refusal is an answer.
+/// even a lasting refusal is an answer.
 pub async fn probe(url: &str, timeout: Duration) -> bool {
     let Ok(Some(address)) = Address::parse(&format!("{url}/firstlight-probe")) else { return false };
     let asking = with_urgency(Priority::Vital, address.head());

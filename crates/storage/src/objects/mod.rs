@@ -186,7 +186,9 @@ impl Address {
         let refusal = Refusal::behind(&error);
         // With no credentials, the library tries the instance metadata service. Only its address shows that.
         if refusal == Some(Refusal::Denied) || format!("{error:?}").contains("169.254.169.254") {
-            Failure::Permanent(format!("{message}; check the credentials in each node's environment"))
+            // Another node's credentials may still be good.
+            let kind = if self.client.is_locked_out() { Failure::Transient } else { Failure::Permanent };
+            kind(format!("{message}; check the credentials in each node's environment"))
         } else if refusal == Some(Refusal::Archived) {
             Failure::Permanent(format!("{message}; the object is archived: restore it, or move it out of the table"))
         } else if is_misconfigured(&error) {

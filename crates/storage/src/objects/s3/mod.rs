@@ -7,6 +7,7 @@
 mod bucket;
 mod credentials;
 mod odd_keys;
+pub(super) mod standing;
 
 use std::error::Error;
 use std::sync::{Arc, Once, OnceLock};
@@ -183,6 +184,7 @@ impl GatedClient {
             }
             let (head, body) = self.client.execute(request).await?.into_parts();
             let body = body.bytes().await?;
+            standing::note_reply(head.status, &body);
             is_passing_trouble =
                 may_pass(head.status, &body) || is_refused_for_clock(head.status, &head.headers, &body);
             Ok(HttpResponse::from_parts(head, if is_listing { odd_keys::escape_listing(body) } else { body }.into()))
