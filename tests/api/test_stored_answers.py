@@ -78,6 +78,7 @@ def test_an_ended_jobs_receipt_outlives_the_index_of_its_table(tmp_path, is_lost
         started = cluster.sql(BY_DEPOT, receipt=True)[0]
         await_copy_of_plan(cluster, started["job"])
         kill(cluster.nodes[0].pid)
+        shutil.rmtree(tmp_path / "t")  # Otherwise the same index would be made again.
         for index in found_below(cluster.store_folder, "*indexes/*/*") if is_lost else []:
             index.unlink()
         shutil.rmtree(cluster.nodes[0].dir)
@@ -92,6 +93,7 @@ def test_a_plan_that_is_lost_with_its_copy_is_said_to_be(tmp_path):
         started, *_, answer = cluster.sql(BY_DEPOT, receipt=True)
         assert "warnings" not in started
         await_copy_of_plan(cluster, started["job"])
+        shutil.rmtree(tmp_path / "t")  # Otherwise the same index would be made again.
         for place in ("indexes", "receipts"):
             shutil.rmtree(cluster.store_folder / place)
         restart_with_empty_folders(cluster)

@@ -130,6 +130,7 @@ def test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_i
         assert windows(api, job, 1, 60)[0]
         cluster.down()
         shutil.rmtree(cluster.store_folder / "indexes")
+        depots.touch()  # Otherwise the same index would be made again.
         cluster.firstlight = replace(cluster.firstlight, path=new)
         cluster.up()
         published, error = windows(api, job, 5, 60)
