@@ -238,3 +238,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_upgrades.py::check_tables` no longer demands that a folder's table keeps its version's digest, since the upgrade must index a text table again. Its columns, sizes and sample must still be the same. Awaiting a second reader.
 - The two unit tests of a swapped store moved to `crates/storage/src/streams/tests/swapped_stores.rs`. They gave their faults to an argument that is gone, and now give them to the store's witness. They also demand the error's text. Awaiting a second reader.
 - `tests/audit/streams/halts.py` made `accept-loss` once for all its losses, which was [a bug](streams-one-acceptance-covers-all.md). It now keeps making the file. Awaiting a second reader.
+- `tests/faults/test_damaged_results.py::test_a_damaged_index_is_named_and_adding_the_table_again_mends_it` demanded a refusal where the index [is now made again](tables-damaged-index-is-not-remade.md). It also renames the table's file, so that the index cannot be, and demands the same. Awaiting a second reader.
+- `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`, and the two tests of a lost index in `tests/api/test_stored_answers.py`, need an index to stay lost. For the same reason, they also touch or remove the table's files, and demand the same. Awaiting a second reader.

@@ -140,9 +140,16 @@ impl Submitter {
         let arrived_in_overload = self.planner.pool.is_swamped();
         let mut pin = None;
         let planning = async {
+            let plan_and_pin = async {
+                let mut planned = Box::pin(self.planner.plan(id, user, submission.clone(), None, &mut pin)).await?;
+                if !self.runner.catalog.copy_pinned_indexes(&planned.plan).await {
+                    planned = Box::pin(self.planner.plan(id, user, submission, None, &mut pin)).await?;
+                    self.runner.catalog.copy_pinned_indexes(&planned.plan).await;
+                }
+                Ok::<_, Failure>(planned)
+            };
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned =
-                abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission, None, &mut pin)));
+            let planned = abandoned.run_until_cancelled(Box::pin(plan_and_pin));
             let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
             room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
@@ -171,7 +178,6 @@ impl Submitter {
         }
 
         let plan = Arc::new(plan);
-        self.runner.catalog.copy_pinned_indexes(&plan).await;
         // Register as the job's coordinator before the hint is stored. Otherwise this node could see a hint that names
         // it for a job that it does not coordinate, and begin a takeover.
         let claim = Claim::new(&self.coordinators, id);

@@ -91,6 +91,7 @@ impl Load {
             blocking: false,
             stops_early: false,
             is_program: false,
+            compares_digests: true,
             is_upkeep: false,
             has_intervals,
             continuous: None,

@@ -23,7 +23,7 @@ use super::whole_keys::WholeKeys;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::language::Query;
-use crate::operators::local;
+use crate::operators::{Order, is_in_hash_order, local};
 use crate::physical::{FinalStep, PhysicalPlan};
 
 /// Compiles a query's program. This evaluates its scalar subqueries and reads its broadcast tables.
@@ -50,6 +50,7 @@ pub(crate) fn load(
         answers: AnswerBuilder::new(&split, plan, columns, result_spill, || Ok(mapper.most_copies()))?
             .with_census(mapper.census()),
         mapper,
+        partitions: plan.reducers,
         caveats,
     }))
 }
@@ -58,6 +59,7 @@ pub(crate) fn load(
 struct SampledProgram {
     schema: SchemaRef,
     mapper: Mapper,
+    partitions: u32,
     answers: AnswerBuilder,
     /// Builds the early answers instead, if the query counts the keys by which its table is sampled.
     whole_keys: Option<WholeKeys>,
@@ -89,6 +91,10 @@ impl Program for SampledProgram {
 
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
         Ok(self.mapper.map(chunk)?)
+    }
+
+    fn digest(&self, page: &Page) -> firstlight_compute::Result<u64> {
+        self.mapper.grouping.aggregation.digest(page, self.partitions)
     }
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
@@ -168,7 +174,10 @@ impl Program for LocalProgram {
     }
 
     fn finish(&self, _partitions: &[Bytes], _coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
-        let rows = local::evaluate(&local::evaluate_subqueries(self.plan.clone())?)?;
+        let mut rows = local::evaluate(&local::evaluate_subqueries(self.plan.clone())?)?;
+        if is_in_hash_order(&self.plan) {
+            rows = Order::canonical(&[], self.plan.schema())?.first(&rows, usize::MAX)?;
+        }
         Ok(exact(&self.columns, &AnswerRows { row_count: rows.count, rows }, &self.destination)?)
     }
 }
