@@ -9,7 +9,7 @@ import pytest
 
 from support import s3, streams
 from support.binary import Firstlight
-from support.bugs import known_bug, repeated
+from support.bugs import repeated
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.faulty_s3 import faulty_s3

@@ -12,7 +12,6 @@ from confluent_kafka.admin import OffsetSpec
 from support import streams
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.files import SMALL
 from support.kafka import read_topic, running_kafka

@@ -11,7 +11,6 @@ import pyarrow as pa
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.flaky_proxy import running_flaky_proxy
 from support.landing import ending, exact, write

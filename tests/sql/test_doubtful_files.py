@@ -14,7 +14,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import folder_of, parquet
 from support.lakes import Iceberg

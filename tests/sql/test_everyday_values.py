@@ -10,7 +10,6 @@ import re
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 
 TOKYO = {"time_zone": "Asia/Tokyo"}
 

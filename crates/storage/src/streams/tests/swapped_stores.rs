@@ -41,7 +41,7 @@ impl StreamFixture {
         let Stores { meta, store, .. } = &*self.streams.stores;
         let store = store.clone().witnessed_by(Arc::new(ScriptedWitness(check)));
         let open = async {
-            Streams::new(meta.clone(), store, self.streams.logs.clone(), 64 << 20).get(self.stream.id()).await
+            Streams::new(meta.clone(), store, self.streams.logs.get().cloned(), 64 << 20).get(self.stream.id()).await
         };
         self.stream = self.runtime.block_on(open).unwrap();
     }
