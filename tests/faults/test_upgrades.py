@@ -21,6 +21,9 @@ from support.processes import wait_until
 from support.scans import answer, deliver, tabled, windows
 from support.streams import scan
 
+#: The text tables, and the options that they were added with.
+INDEXED_AGAIN = {"csv_parcels": {}, "depots": {"csv": {"delimiter": ";"}}}
+
 
 def stored_format(folder: Path) -> set[str]:
     """The embedded store's name for the last write of the key `format`."""
@@ -55,12 +58,21 @@ def check_sampled_again(api: Api, before: dict) -> None:
     assert_has_all_of(now, before | {"sample": before["sample"] | {"job": now["sample"]["job"]}})
 
 
+def version_of_a_twin(api: Api, path: str, options: dict) -> str:
+    """A folder's version is the digest of its index, so it is the same for the same files and options."""
+    twin = api.json("PUT", "/v1/tables/twin", {"path": path, "sample": "off", "newest_metadata": True} | options)
+    api.text("DELETE", "/v1/tables/twin")
+    return twin["source"]["version"]
+
+
 def check_tables(api: Api, told: dict, sampled_again: str | None) -> None:
     added = {table["name"]: table for table in told["tables"] if not table["name"].startswith(("scans", "pings"))}
     for name in added.keys() - {sampled_again}:
-        # The upgrade indexes a text table again, and a folder's version is the digest of its index.
-        for changed in ("as_of", "version"):
-            (added[name].get("source") or {}).pop(changed, None)
+        (source := added[name].get("source") or {}).pop("as_of", None)
+        if name in INDEXED_AGAIN and "version" in source:
+            source["version"] = version_of_a_twin(api, added[name]["path"], INDEXED_AGAIN[name])
+            # A query waits for the new index.
+            answer(api, f"SELECT count(*) FROM {name}")
         assert_has_all_of(api.json("GET", f"/v1/tables/{name}"), added[name])
     for name in ("parquet_parcels", "csv_parcels"):
         assert answer(api, TOTALS.format(name)) == [{"n": ROWS, "kg": sum(n * n % 31 for n in range(ROWS))}]
