@@ -1,7 +1,9 @@
 """Uploads that a release indexed under earlier rules are read by today's, with the options that they were given."""
 
+import json
 import shutil
 
+from faults import stopped_doubtful_uploads as doubtful
 from faults.stopped_text_uploads import ARCHIVE
 from support.machines import Nodes
 from support.scans import answer
@@ -16,3 +18,16 @@ def test_an_earlier_release_s_uploads_are_indexed_again(tmp_path):
         assert answer(api, "SELECT x FROM commas ORDER BY n") == [{"x": 1200}, {"x": 3.5}]
         assert "contradict --date-format" in nodes.firstlight.fail("sql", "FROM slipped", cluster=api.url)
         assert "with an offset" in nodes.firstlight.fail("sql", "FROM mixed", cluster=api.url, time_zone="Asia/Tokyo")
+
+
+def test_an_earlier_release_s_uploads_keep_their_records_and_their_warnings(tmp_path):
+    shutil.unpack_archive(doubtful.ARCHIVE, tmp_path)
+    with Nodes(tmp_path, retention="100years") as nodes:
+        api = nodes.start("a")
+        finals = {name: api.run(doubtful.ALL_OF.format(name))[-1] for name in doubtful.UPLOADS}
+    assert {name: final.get("rows") for name, final in finals.items()} == json.loads(
+        (tmp_path / "told.json").read_text()
+    )
+    doubts = {"years": "--header", "codes": "--header", "totals": "totals", "gaps": "all empty", "spaced": "spaces"}
+    for name, doubt in doubts.items():
+        assert doubt in " ".join(finals[name]["warnings"])

@@ -4,7 +4,8 @@ import gzip
 
 import pytest
 
-from support.files import assert_right, folder_of, refusal, rows_and_warnings
+from support.bugs import known_bug
+from support.files import assert_right, folder_of, last_event, refusal, rows_and_warnings
 
 COUNT = "SELECT count(*) FROM t"
 
@@ -49,3 +50,34 @@ def test_a_row_of_nulls_between_records_counts_unless_the_option_says_otherwise(
 def test_every_line_of_a_jobs_output_is_a_record(tmp_path):
     table = folder_of(tmp_path, {"part-00000.csv": "depot,n\nYork,1\nHull,2\nTotal,3\n,\n"})
     assert rows_and_warnings(table, COUNT) == ([(4,)], "")
+
+
+def test_a_note_that_mentions_a_total_may_repeat_the_only_other_flag(tmp_path):
+    text = "note,lost\nok,0\ntorn,1\nok,0\ntotal loss of the parcel,1\n"
+    assert rows_and_warnings(folder_of(tmp_path, {"a.csv": text}), COUNT) == ([(4,)], "")
+
+
+def test_the_empty_row_above_totals_is_left_out_with_them(tmp_path):
+    table = folder_of(tmp_path, {"a.csv": "depot,n\nYork,1\nHull,2\n,\nTotal,3\n"})
+    assert rows_and_warnings(table, COUNT, "--keep-totals=false")[0] == [(2,)]
+    assert rows_and_warnings(table, COUNT, "--keep-totals=false", "--keep-empty-rows") == ([(3,)], "")
+
+
+SUBTOTALS = "depot,n\nYork,1\nHull,2\nSubtotal,3\nBath,4\nSubtotal,4\nGrand Total,7\n"
+
+
+@pytest.mark.parametrize("text", [SUBTOTALS, "depot,n\nYork,33\nHull,33\nBath,33\nTotal,100\n"])
+def test_a_total_that_is_no_sum_has_a_warning_until_the_option_confirms_it(tmp_path, text):
+    table = folder_of(tmp_path, {"a.csv": text})
+    assert "totals" in rows_and_warnings(table, COUNT)[1]
+    assert rows_and_warnings(table, COUNT, "--keep-totals")[1] == ""
+
+
+@pytest.mark.parametrize(
+    "text", [SUBTOTALS, "depot,n\nYork,3\nHull,4\nTotal,7\nPrinted on Monday,\n"], ids=["subtotals", "note"]
+)
+@known_bug("tables-totals-above-the-last-line-count", match=r"\((21|14),\)")
+def test_totals_above_the_last_line_do_not_inflate_a_sum(tmp_path, text):
+    last = last_event("sql", "SELECT sum(n) FROM t", table=f"t={folder_of(tmp_path, {'a.csv': text})}")
+    if last is not None:
+        assert [tuple(row.values()) for row in last["rows"]] == [(7,)]

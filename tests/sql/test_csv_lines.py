@@ -61,3 +61,10 @@ def test_a_name_in_words_is_the_column_that_another_file_has_with_underscores(tm
 def test_a_space_is_dropped_only_if_one_follows_every_delimiter(tmp_path, text, notes):
     rows, _ = rows_and_warnings(folder_of(tmp_path, {"a.csv": text}), "SELECT note FROM t ORDER BY n")
     assert [note for (note,) in rows] == notes
+
+
+@pytest.mark.parametrize(
+    "text", ["2026-01-01,2000\n2026-01-02,150\n", "2026-01-01,0,1\n2026-01-02,5,3\n", "York,2000\nYork,150\n"]
+)
+def test_a_first_record_may_have_numbers_that_look_like_names(tmp_path, text):
+    assert rows_and_warnings(folder_of(tmp_path, {"a.csv": text}), "SELECT count(*) FROM t")[0] == [(2,)]

@@ -26,6 +26,8 @@ pub struct FileList {
     pub(super) definition: TableDefinition,
     pub(super) first_folder: PathBuf,
     pub(super) files: BTreeMap<String, Arc<ListedFile>>,
+    /// Whether the table was saved in a format that had no lists.
+    pub(super) is_sealed_late: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

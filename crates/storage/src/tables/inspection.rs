@@ -46,6 +46,12 @@ pub struct TableFiles<'a> {
 }
 
 impl TableFiles<'_> {
+    /// Whether this is an upload of format 5. Nobody can give it an option any more, so it keeps the records that it was
+    /// accepted with, and a doubt about them is only a warning.
+    pub fn keeps_its_records(&self) -> bool {
+        self.folder.file_list.as_ref().is_some_and(|list| list.is_sealed_late)
+    }
+
     /// The file's blocks in the previous index, if the file has not changed since.
     pub fn unchanged(&self, entry: &FileEntry) -> Option<UnchangedFile<'_>> {
         self.previous?.find(entry)

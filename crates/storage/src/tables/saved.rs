@@ -5,16 +5,16 @@
 use std::sync::Arc;
 
 use firstlight_model::Failure;
-use firstlight_model::api::{CsvHeader, TableDefinition};
+use firstlight_model::api::TableDefinition;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file_list::{FileList, ListedFile};
 use super::files::{FileEntry, Folder};
-use super::index::{Index, IndexRoot, Layout};
+use super::index::{Index, IndexRoot};
 use super::indexing::{indexing_threads, thread_pool};
 use super::inspection::{BlockSizes, in_parallel};
 use super::names::natural_order;
-use super::{Format, Table, build};
+use super::{Table, build};
 use crate::shared::SharedStore;
 
 /// Every node holds a table's checksums, so a table that would have more pages than this gets larger ones.
@@ -37,7 +37,7 @@ impl FileList {
     ) -> Result<FileList, Failure> {
         let path = store.location_of(&key);
         let (definition, first_folder, entries) = match former.map(|former| &former.index.layout) {
-            Some(it) => (with_lines_settled(it), it.folder.path.clone(), it.files.iter().cloned().collect()),
+            Some(it) => (it.definition.clone(), it.folder.path.clone(), it.files.iter().cloned().collect()),
             None => {
                 let (folder, entries) = thread_pool(1)?.install(|| Folder::list(&path))?;
                 (TableDefinition { path: path.clone(), ..reading }, folder.path, entries)
@@ -59,7 +59,7 @@ impl FileList {
         };
         let threads = thread_pool(SEALING_THREADS.min(1 + (table_bytes / PIECE_BYTES) as usize))?;
         let files = threads.install(|| in_parallel(&entries, seal_file))?.into_iter().collect();
-        Ok(FileList { key, definition, first_folder, files })
+        Ok(FileList { key, definition, first_folder, files, is_sealed_late: former.is_some() })
     }
 
     /// Indexes the listed files. The `former` index that they were sealed from is kept if it is still good, so that sealing
@@ -92,20 +92,6 @@ impl FileList {
         entries.sort_unstable_by(|a, b| natural_order(&a.path, &b.path));
         entries
     }
-}
-
-/// The definition of an upload, with options that keep the first and last lines that it was read with. Nobody can give them later, so a
-/// doubt about its lines would make it unreadable.
-fn with_lines_settled(layout: &Layout) -> TableDefinition {
-    let mut definition = layout.definition.clone();
-    if layout.format == Format::Csv {
-        let was_taken_for = |what| layout.dialects.assumptions().any(|it| it.contains(&format!("taken for {what}.")));
-        let header = [("a header", CsvHeader::First), ("a record", CsvHeader::None)].into_iter();
-        let header = header.filter(|(what, _)| was_taken_for(*what)).map(|(_, header)| header);
-        definition.csv.header = definition.csv.header.into_iter().chain(header).next();
-        definition.text.keep_totals.get_or_insert(true);
-    }
-    definition
 }
 
 impl Table {

@@ -42,6 +42,8 @@ const TOTAL_WORDS: [&str; 14] = [
 struct LastRecord {
     /// A footer that starts with it.
     place: Footer,
+    /// One that starts with the empty rows just above it.
+    gap: Option<Footer>,
     /// None if it is bad.
     fields: Vec<String>,
 }
@@ -51,6 +53,7 @@ struct LastRecord {
 struct Sum {
     total: f64,
     count: u64,
+    zeros: u64,
 }
 
 struct Search<'a> {
@@ -89,7 +92,7 @@ pub fn find(listing: &TableFiles, file: &TextFile) -> Result<Option<Footer>, Fai
             entry.path
         )));
     }
-    Ok(Some(totals.place))
+    Ok(Some(totals.gap.filter(|_| !keeps_empty_rows).unwrap_or(totals.place)))
 }
 
 /// A file that cannot be read to its end is left for a query to report.
@@ -102,6 +105,12 @@ fn unless_bad<T: Default>(outcome: Result<T, Failure>) -> Result<T, Failure> {
 
 fn calls_it_a_total(text: &str) -> bool {
     text.to_lowercase().split(|letter: char| !letter.is_alphabetic()).any(|word| TOTAL_WORDS.contains(&word))
+}
+
+/// Whether it is a label such as `Total:` or `Grand total`, which says nothing else.
+pub fn calls_it_only_a_total(text: &str) -> bool {
+    let label = text.to_lowercase();
+    TOTAL_WORDS.contains(&label.trim_matches([' ', ':']).trim_start_matches("grand "))
 }
 
 /// An amount without its currency or unit, as each decimal mark reads it.
@@ -132,17 +141,17 @@ impl Search<'_> {
                 if self.file.dialect.is_empty_row(record) {
                     first_empty.get_or_insert(Footer { has_empty_row: true, ..place });
                 } else {
-                    (last, first_empty) = (Some(place), None);
+                    last = Some((place, first_empty.take()));
                     record.bytes.clone_into(&mut bytes);
                 }
             })?;
             padding = first_empty.or(padding);
-            let Some(place) = last else { continue };
+            let Some((place, gap)) = last else { continue };
             let (mut csv, record) =
                 (CsvParser::new(self.syntax), Record { bytes: &bytes, place: 0..0, block_start: 0 });
             let fields =
                 csv.fields(&record).into_iter().flatten().map(|it| it.unwrap_or_default().to_owned()).collect();
-            return Ok((Some(LastRecord { place, fields }), padding));
+            return Ok((Some(LastRecord { place, gap, fields }), padding));
         }
         Ok((None, padding))
     }
@@ -163,10 +172,11 @@ impl Search<'_> {
             })?;
         }
         // A record may well repeat a number of just one other, unless it is called nothing but a total.
-        let is_plainly_called = last.fields.iter().any(|it| TOTAL_WORDS.contains(&it.to_lowercase().as_str()));
+        let is_plainly_called = last.fields.iter().any(|it| calls_it_only_a_total(it));
         let count_min = if records == 1 && is_plainly_called { 1 } else { 2 };
+        let terms = |sum: &Sum| if is_plainly_called { sum.count } else { sum.count - sum.zeros };
         let mut pairs = sums.as_flattened().iter().zip(totals.as_flattened());
-        Ok(pairs.any(|(sum, total)| sum.count >= count_min && total.as_ref().is_some_and(|it| sum.is_shown_as(it))))
+        Ok(pairs.any(|(sum, total)| terms(sum) >= count_min && total.as_ref().is_some_and(|it| sum.is_shown_as(it))))
     }
 
     fn for_each_record(&self, block: &Range<u64>, mut take: impl FnMut(&Record, Footer)) -> Result<(), Failure> {
@@ -183,7 +193,8 @@ impl Search<'_> {
 impl Sum {
     fn add(&mut self, amount: Option<String>) {
         if let Some(amount) = amount.and_then(|it| it.parse::<f64>().ok()) {
-            *self = Sum { total: self.total + amount, count: self.count + 1 };
+            *self =
+                Sum { total: self.total + amount, count: self.count + 1, zeros: self.zeros + u64::from(amount == 0.0) };
         }
     }
 

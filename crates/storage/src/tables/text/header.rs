@@ -43,7 +43,14 @@ pub fn csv_dialects(listing: &TableFiles, assumptions: &mut Vec<String>) -> Resu
         (None, Some(declared)) => declared_headers(&files, declared, listing.text)?,
         (None, None) => inferred_headers(&files, listing.text)?,
     };
-    if !is_proven {
+    if listing.keeps_its_records() {
+        let spaced = files.iter().find(|file| file.start.looks_spaced).map(|file| file.path);
+        assumptions.extend(
+            spaced.map(|it| {
+                format!("Text in {it} keeps the spaces after its delimiters. To drop them, upload it again.")
+            }),
+        );
+    } else if !is_proven {
         refuse_doubts(&files, has_headers[0])?;
     }
     assumptions.extend((!is_proven).then(|| files[0].assumption(has_headers[0])));

@@ -51,7 +51,13 @@ impl Looks {
         let has_value = numbers.iter().any(|&place| column(place).any(|it| it.parse::<f64>().is_ok()));
 
         let has_names = !words.is_empty() && words.iter().all(is_name);
-        let like_header = has_names || has_series || has_odd_years || is_by_pandas;
+        // A record's numbers may look like names by chance. A label that recurs below, or a date above dates, outweighs that.
+        let is_value = |place: usize| {
+            if words.contains(&place) { column(place).any(|it| it == first[place]) } else { is_sibling(&place) }
+        };
+        let has_odd_numbers =
+            (has_series || has_odd_years) && !(0..first.len()).filter(|it| !is_number(it)).any(is_value);
+        let like_header = has_names || has_odd_numbers || is_by_pandas;
         Looks { like_header, like_record: !like_header && (has_value || words.iter().any(is_sibling)) }
     }
 }

@@ -30,7 +30,8 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
         Format::Csv => csv_dialects(listing, &mut assumptions)?,
         _ => vec![Dialect::default(); listing.files.len()],
     };
-    let keeps_empty_rows = listing.text.keep_empty_rows.unwrap_or(format == Format::Csv);
+    let keeps_empty_rows =
+        listing.text.keep_empty_rows.unwrap_or(format == Format::Csv && !listing.keeps_its_records());
     let style = Style { notations: Vec::new(), keeps_empty_rows };
     let unsplit = |(entry, dialect)| TextFile {
         entry,
@@ -207,6 +208,7 @@ fn why_text(evidence: &Evidence, files: &[TextFile]) -> String {
 fn footer_of(listing: &TableFiles, file: &TextFile) -> Result<Option<Footer>, Failure> {
     match earlier_dialect(listing, file.entry) {
         Some(it) if it.has_lines_of(&file.dialect) => Ok(it.footer),
+        _ if listing.keeps_its_records() => Ok(None),
         _ => footer::find(listing, file),
     }
 }

@@ -9,6 +9,7 @@ use super::COLUMNS_MAX;
 use super::csv::CsvParser;
 use super::decode::bad_record;
 use super::evidence::Evidence;
+use super::footer::calls_it_only_a_total;
 use super::inferred_columns::InferredColumns;
 use super::json::for_each_member;
 use super::records::Records;
@@ -37,6 +38,7 @@ struct Surveyed {
     /// A file's first bad record, to explain the failure if the table turns out to have no good ones.
     first_bad_record: Option<Failure>,
     has_empty_row: bool,
+    ends_in_totals: bool,
     /// Whether some of the block was left unread.
     is_cut_short: bool,
 }
@@ -87,13 +89,25 @@ pub fn infer(listing: &TableFiles, files: &[TextFile], assumptions: &mut Vec<Str
         sample.extend(starts);
         sampled.extend(more);
     }
-    let with_empty_row = sample.iter().zip(&sampled).filter(|(_, it)| it.has_empty_row);
-    let with_empty_row = with_empty_row.map(|(it, _)| &files[it.0].entry.path).find(|it| !is_part_of_an_output(it));
-    if let Some(path) = with_empty_row.filter(|_| listing.text.keep_empty_rows.is_none()) {
+    let file_that = |shows: fn(&Surveyed) -> bool| {
+        let showing = sample.iter().zip(&sampled).filter(|(_, it)| shows(it));
+        showing.map(|(it, _)| &files[it.0].entry.path).find(|it| !is_part_of_an_output(it))
+    };
+    // Subtotals or rounding may have kept such a line from being recognised as a footer.
+    if let Some(path) = file_that(|it| it.ends_in_totals).filter(|_| listing.text.keep_totals.is_none()) {
         assumptions.push(format!(
-            "Rows between records whose fields are all empty, as in {path}, count as records. To leave them out, give \
-             --keep-empty-rows=false; --keep-empty-rows confirms it."
+            "The last line of {path} is read as a record. If it is a row of totals, delete it; --keep-totals confirms it."
         ));
+    }
+    if let Some(path) = file_that(|it| it.has_empty_row).filter(|_| listing.text.keep_empty_rows.is_none()) {
+        assumptions.push(if listing.keeps_its_records() {
+            format!("Rows whose fields are all empty, as in {path}, are left out. To count them, give --keep-empty-rows.")
+        } else {
+            format!(
+                "Rows between records whose fields are all empty, as in {path}, count as records. To leave them out, give \
+                 --keep-empty-rows=false; --keep-empty-rows confirms it."
+            )
+        });
     }
     let is_whole = stride == 1 && !sampled.iter().any(|block| block.is_cut_short);
     let has_empty_row = sampled.iter().any(|block| block.has_empty_row);
@@ -142,18 +156,22 @@ fn survey_block(
     let mut records = Records::open(&listing.folder.open(entry)?, block.clone(), dialect.csv, listing.text)?;
     let mut csv = dialect.csv.map(CsvParser::new);
     let (mut surveyed, mut by_field) = (Surveyed::default(), vec![Evidence::default(); dialect.columns.len()]);
+    let mut last_label = String::new();
     while let Some(record) = records.next()? {
         if record.place.start - block.start >= limit_bytes {
             surveyed.is_cut_short = true;
             break;
         }
         if !dialect.is_data(&record) {
+            let is_below_header = record.place.start >= dialect.header_bytes;
+            surveyed.has_empty_row |= listing.keeps_its_records() && is_below_header && dialect.is_empty_row(&record);
             continue;
         }
         surveyed.has_empty_row |= dialect.is_empty_row(&record);
         if let Some(csv) = &mut csv {
             let fields = csv.fields(&record).ok().filter(|fields| fields.len() == by_field.len());
-            let fields = fields.into_iter().flatten().map(Option::unwrap_or_default);
+            let mut fields = fields.into_iter().flatten().map(Option::unwrap_or_default).peekable();
+            fields.peek().copied().unwrap_or_default().clone_into(&mut last_label);
             by_field.iter_mut().zip(fields).for_each(|(evidence, text)| evidence.observe_field(text, listing.text));
             continue;
         }
@@ -166,6 +184,8 @@ fn survey_block(
             surveyed.first_bad_record = Some(bad_record(&records, &why));
         }
     }
+    surveyed.ends_in_totals =
+        block.end == entry.size_bytes && !surveyed.is_cut_short && calls_it_only_a_total(&last_label);
     dialect.columns.iter().zip(by_field).for_each(|(name, evidence)| *surveyed.columns.column(name) = evidence);
     Ok(surveyed)
 }

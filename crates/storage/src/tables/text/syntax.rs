@@ -146,7 +146,8 @@ fn with_best_quoting(
 ) -> Result<FileStart, Failure> {
     let read = |quoting| {
         let read = |is_spaced| FileStart::read(file, CsvSyntax { delimiter, quoting, is_spaced }, names, listing.text);
-        read(false).and_then(|start| if start.looks_spaced { read(true) } else { Ok(start) })
+        read(false)
+            .and_then(|start| if start.looks_spaced && !listing.keeps_its_records() { read(true) } else { Ok(start) })
     };
     if let Some(quoting) = listing.csv.quoting {
         return read(quoting);
