@@ -6,7 +6,7 @@ import pytest
 from support.binary import Firstlight
 from support.bugs import control, known_bug
 from support.cluster import running_cluster
-from support.files import SMALL
+from support.files import SMALL, folder_of
 from support.landing import exact, write
 
 LIKE_AN_APPEND = known_bug("tables-unrecognised-compactions", match="(1000|2100) rows count twice")
@@ -40,3 +40,22 @@ def test_a_compaction_that_is_under_way_doubles_no_row(tmp_path, output, is_befo
         [found] = exact(cluster, "SELECT count(*) AS n, count(DISTINCT id) AS ids FROM t")
         assert found["ids"] == 2100
         assert found["n"] == 2100, f"{found['n'] - 2100} rows count twice"
+
+
+@pytest.mark.parametrize("depots", [1, 5])
+@pytest.mark.parametrize("new_rows", [600, pytest.param(610, id="control")])
+@known_bug("tables-expiry-looks-like-a-compaction", match="300 rows are missing")
+def test_an_append_beside_an_expiry_loses_no_row(tmp_path, depots, new_rows):
+    def scans(count: int) -> str:
+        return "depot,n\n" + "".join(f"D{number % depots},1\n" for number in range(count))
+
+    folder = folder_of(tmp_path / "files", {f"{day}.csv": scans(300) for day in range(4)})
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        cluster.add_table("t", folder, follow_removals=True)
+        # So no check can come between the two changes.
+        cluster.down()
+        folder_of(folder, {"4.csv": scans(new_rows)})
+        (folder / "0.csv").unlink()
+        cluster.up()
+        [found] = exact(cluster, "SELECT count(*) AS n FROM t")
+        assert found["n"] == 900 + new_rows, f"{900 + new_rows - found['n']} rows are missing"
