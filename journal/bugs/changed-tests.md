@@ -229,4 +229,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_failed_windows.py::send_seconds` and `tests/api/test_views.py::test_running_and_continuous_jobs_keep_the_view_that_they_began_with` closed their windows with one record 60 or 100 s ahead, which is [the misdated record](streams-misdated-last-record-moves-the-front.md) that must not move a watermark. They now send three, with the same demands. Second reader, by reading: as strict. The old ones followed the old manual, which let one distant record move a watermark.
 - `tests/faults/test_store_copies.py`: the pattern of a saved table's expected failure follows that bug's new message. Second reader, by reading: as strict.
 - `tests/faults/test_sealed_tables.py::test_the_migration_keeps_every_row_and_sample` asks again after 3 s. Second reader, by reading: stricter, though that may miss a slow rebuild.
-- `tests/api/test_web_workbench.py::test_a_reload_keeps_the_draft_the_keys_and_the_saved_queries` let a saved query [replace typed SQL unasked](page-loses-typed-sql.md). It now answers yes to the question. Awaiting a second reader.
+- `tests/api/test_web_workbench.py::test_a_reload_keeps_the_draft_the_keys_and_the_saved_queries` let a saved query [replace typed SQL unasked](page-loses-typed-sql.md). It now answers yes to the question. Second reader, by reading and running: as strict.
