@@ -243,3 +243,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_csv.py`: 17 doubtful first lines, and the three that pandas writes, demanded a warning beside a wrong count. They now demand a refusal, and the same count with the option. The line of totals in `test_text_values.py` moved likewise, to `test_csv_footers.py`. Second reader: stricter for these files. The warning that other totals [had lost](tables-totals-lose-their-warning.md) is back.
 - `tests/sql/test_lakes.py`, `test_lake_specs.py`, `test_lake_identities.py` and `tests/faults/test_living_lakes.py` give `newest_metadata` where they add pyiceberg's roots, and demand the same. Second reader, by reading: as strict, and a new test demands the refusal without the option.
 - `tests/faults/test_upgrades.py::check_tables` demanded that every table keeps its version. That is the digest of its index, and the upgrade must index a text table again. Second reader: the first replacement compared no version at all, and was weaker. Now each Parquet and Delta table must keep its version, and the two CSV tables must have exactly that of a new table of the same files and options.
+- `tests/api/test_web_workbench.py::test_a_reload_keeps_the_draft_the_keys_and_the_saved_queries` let a saved query [replace typed SQL unasked](page-loses-typed-sql.md). It now answers yes to the question. Second reader, by reading and running: as strict.
