@@ -3,9 +3,10 @@
 import json
 import os
 import signal
+import threading
 
 import pytest
-from confluent_kafka.admin import AdminClient
+from confluent_kafka.admin import AdminClient, OffsetSpec
 
 from support import scans
 from support.api import RefusedError
@@ -145,3 +146,31 @@ def test_no_window_is_committed_twice_though_kafka_forgets_the_offset(tmp_path, 
             await_delivered(cluster.api, 12)
             numbers = [window["seq"] for _, window in committed(kafka, topic, 12)]
             assert numbers == list(range(1, len(numbers) + 1)), f"the topic has {numbers}"
+
+
+def test_a_sink_starts_on_a_topic_that_others_keep_busy(tmp_path, kafka):
+    """A new sink has no offset, and so searches its topic. No fetch from this one comes back empty."""
+    has_ended = threading.Event()
+
+    def keep_busy() -> None:
+        producer = kafka.producer(enable_idempotence=False, acks=0, linger_ms=0)
+        while not has_ended.wait(0.0005):
+            producer.produce("busy", "{}", "theirs", 0)
+            producer.poll(0)
+
+    # A pause after each fetch stands for a distant broker.
+    (properties := tmp_path / "properties").write_text("queued.min.messages=1\nfetch.min.bytes=100000\n")
+    options = {"nodes": 1, "kafka": kafka.addresses, "kafka_properties": properties}
+    with stream(tmp_path / "cluster", "1s", options, partitions=1) as cluster:
+        cluster.api.submit(COUNT, name="counts", since="start")
+        send_seconds(cluster.api, range(8))
+        kafka.create_topic("busy", 1, replicas=1)
+        cluster.run("sink", "allow", topic="busy")
+        (other := threading.Thread(target=keep_busy)).start()
+        try:
+            wait_until(lambda: kafka.offsets(OffsetSpec.latest())["busy", 0], "the other producer has begun")
+            cluster.run("sink", "create", "out", query="counts", topic="busy")
+            await_delivered(cluster.api, 4)
+        finally:
+            has_ended.set()
+            other.join()

@@ -171,3 +171,29 @@ def test_a_sink_catches_up_through_cancelled_jobs_of_its_name_but_not_another_us
             enumerate([1, 1, 2, 2, 3, 3], 1)
         )
         wait_until(lambda: not awaited & listed(), "the jobs that were sent have been collected")
+
+
+def test_some_node_reports_a_failing_sink_while_the_next_in_turn_waits_for_a_reply(tmp_path, webhook):
+    with stream(tmp_path, "1s", {"nodes": 2}, partitions=1, idle="1s") as cluster:
+        send(cluster, record(FIRST_S))
+        cluster.api.submit(COUNT, name="counts", since="start")
+        senders, is_passed_on, is_up = set(), threading.Event(), threading.Event()
+
+        def fail_the_first_and_hold_the_next(_path: str) -> int:
+            senders.add(status(cluster.api, "out")["node"])
+            if len(senders) == 1:
+                return 503
+            is_passed_on.set()
+            is_up.wait(60)
+            return 200
+
+        def is_reported() -> bool:
+            return any(node.api.metrics().get('firstlight_sink_failing{sink="out"}') for node in cluster.nodes)
+
+        webhook.answer = fail_the_first_and_hold_the_next
+        cluster.run("sink", "allow", webhook=f"{webhook.url}/")
+        cluster.run("sink", "create", "out", query="counts", webhook=f"{webhook.url}/")
+        wait_until(is_passed_on.is_set, "the sink has been passed on")
+        assert not scans.within(12, lambda: not is_reported()), "no node says that the sink is failing"
+        is_up.set()
+        wait_until(lambda: not is_reported(), "both nodes know that the sink is well")

@@ -106,7 +106,10 @@ impl Sender {
                         (self.session.cursor, self.session.cursor_version) = (cursor, Some(version));
                         return Ok(self.session.cursor.delivered);
                     }
-                    self.metrics.sinks.remove(&self.sink.name);
+                    // The next node may take long to fail, and an alert needs some node to report the sink all along.
+                    if cursor.error.is_none() {
+                        self.metrics.sinks.remove(&self.sink.name);
+                    }
                     sleep(STANDBY_PERIOD).await;
                 }
             }

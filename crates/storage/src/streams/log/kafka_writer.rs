@@ -129,12 +129,17 @@ impl TopicWriter {
 fn last_number_in(consumer: &BaseConsumer, topic: &str, id: &str, offset: u64) -> Result<u64, Box<dyn Error>> {
     let (mut start, mut number, mut last_progress) = (TopicPartitionList::new(), 0, Instant::now());
     start.add_partition_offset(topic, PARTITION, Offset::Offset(offset as i64))?;
+    // A fetch from a busy topic never finds its end.
+    let (_, end) = consumer.fetch_watermarks(topic, PARTITION, OPEN_DEADLINE)?;
     consumer.assign(&start)?;
     loop {
         match consumer.poll(OPEN_DEADLINE).ok_or("it cannot be read")? {
             Ok(message) => {
                 let own = message.headers().and_then(|headers| headers.iter().find(|header| header.key == id)?.value);
                 number = own.and_then(|text| str::from_utf8(text).ok()?.parse().ok()).unwrap_or(number);
+                if message.offset() + 1 >= end {
+                    return Ok(number);
+                }
                 last_progress = Instant::now();
             }
             Err(KafkaError::PartitionEOF(_)) => return Ok(number),
