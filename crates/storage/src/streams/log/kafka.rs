@@ -17,7 +17,9 @@ use firstlight_gate::{Gate, Outcome, Priority, Repeat, Request, Settings};
 use firstlight_model::Failure;
 use firstlight_model::stream::Micros;
 use parking_lot::Mutex;
-use rdkafka::admin::{AdminClient, AdminOptions, ConfigResource, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::admin::{
+    AdminClient, AdminOptions, AlterConfig, ConfigResource, NewTopic, ResourceSpecifier, TopicReplication,
+};
 use rdkafka::config::FromClientConfigAndContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -197,6 +199,27 @@ impl Kafka {
         Ok(settings.filter(|settings| !settings.entries.is_empty()))
     }
 
+    /// Makes a topic that cannot be deleted refuse every append, and let its messages go.
+    async fn seal(&self, name: &str) -> Result<(), Failure> {
+        let sealed =
+            AlterConfig::new(ResourceSpecifier::Topic(name)).set("max.message.bytes", "0").set("retention.ms", "1");
+        let altered = self.admin(name).await?.alter_configs([&sealed], &admin_timeouts()).await;
+        altered.map_err(|error| self.failed("close", name, error))?;
+        // The wrapper reports no refusal, so only the settings show whether it worked.
+        let began = Instant::now();
+        while self.message_bytes_max(name).await? != Some(0) {
+            if began.elapsed() > DEADLINE {
+                return Err(self.failed(
+                    "delete",
+                    name,
+                    "deletion is disabled, and the topic's settings cannot be changed",
+                ));
+            }
+            tokio::time::sleep(CREATION_POLL_PERIOD).await;
+        }
+        Ok(())
+    }
+
     /// The most that a topic takes at once, if Kafka says.
     pub(super) async fn message_bytes_max(&self, name: &str) -> Result<Option<usize>, Failure> {
         Ok(self.settings_of(name).await?.and_then(|it| it.get("max.message.bytes")?.value.as_ref()?.parse().ok()))
@@ -298,6 +321,7 @@ impl LogBackend for Kafka {
     async fn remove(&self, name: &str) -> Result<(), Failure> {
         let deleted = self.admin(name).await?.delete_topics(&[name], &admin_timeouts()).await;
         match deleted.map_err(|error| self.failed("delete", name, error))?.pop() {
+            Some(Err((_, RDKafkaErrorCode::TopicDeletionDisabled))) => self.seal(name).await,
             Some(Err((_, code))) if code != RDKafkaErrorCode::UnknownTopicOrPartition => {
                 Err(self.failed("delete", name, code))
             }
