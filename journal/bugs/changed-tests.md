@@ -229,3 +229,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_failed_windows.py::send_seconds` and `tests/api/test_views.py::test_running_and_continuous_jobs_keep_the_view_that_they_began_with` closed their windows with one record 60 or 100 s ahead, which is [the misdated record](streams-misdated-last-record-moves-the-front.md) that must not move a watermark. They now send three, with the same demands. Second reader, by reading: as strict. The old ones followed the old manual, which let one distant record move a watermark.
 - `tests/faults/test_store_copies.py`: the pattern of a saved table's expected failure follows that bug's new message. Second reader, by reading: as strict.
 - `tests/faults/test_sealed_tables.py::test_the_migration_keeps_every_row_and_sample` asks again after 3 s. Second reader, by reading: stricter, though that may miss a slow rebuild.
+- `tests/external/test_topic_specs.py::test_a_sink_keeps_within_its_topics_limit` closed its windows with one record 6 s ahead, which is [the misdated record](streams-lone-record-after-equal-times.md) that must not move a watermark. It now sends three, with the same windows, limits and demands. Awaiting a second reader.
+- `tests/streams/test_odd_batches.py::test_a_lone_record_a_few_seconds_ahead_makes_none_of_a_load_late` is skipped if the machine stalls for 5 s before its lone record, since the manual lets event time share such a pause. Awaiting a second reader.

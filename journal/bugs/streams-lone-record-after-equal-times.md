@@ -1,6 +1,6 @@
 # In a load whose records share their times, a last batch that is a few seconds too far ahead makes up to 5 s of the load late
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** the developer who fixed [the wider case](streams-record-a-few-seconds-ahead.md)
@@ -10,4 +10,7 @@
 
 **Cause.** Equal times show no pace, so `Tail::corroborated` allows such a batch a sender's pause of 5 s.
 
-**Tried.** Dropping that allowance is one line. But `test_a_sink_keeps_within_its_topics_limit` closes its window with a batch of just this shape, so that test would have to change.
+**Fix.** That allowance is gone. [One test](changed-tests.md) had relied on it.
+
+**Cost.** If such a load ends with one or two records that are more than the lateness ahead, its last windows stay open for longer.
+A record that arrives after a real pause may still move event time on by that pause, up to 5 s, as the manual says.

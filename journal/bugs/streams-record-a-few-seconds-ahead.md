@@ -11,6 +11,6 @@
 
 **Cause.** A pause believes a step of the lateness plus 5 s.
 
-**Fix.** The 5 s are allowed only after records that share their times, and so show no pace, and only to a step that most of a batch has taken. [That case](streams-lone-record-after-equal-times.md) stays open.
+**Fix.** The 5 s are no longer allowed, even [after records that share their times](streams-lone-record-after-equal-times.md).
 
 **Cost.** A finished load whose last record is out of step keeps its last window open for longer.

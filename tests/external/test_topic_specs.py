@@ -113,7 +113,7 @@ def test_a_sink_keeps_within_its_topics_limit(cluster, kafka, limit, windows, gr
         for second in range(windows):
             send(cluster, *(record(1_000_000_000 + second, code=uuid.uuid4().hex) for _ in range(groups)))
         job = cluster.api.submit(f"SELECT code, count(*) AS n FROM {SECONDS} GROUP BY code", since="start")
-        send(cluster, record(1_000_000_005 + windows))
+        send(cluster, *[record(1_000_000_005 + windows)] * 3)
         assert eventually(lambda: rows(cluster, f"SELECT count(*) AS n FROM windows_{job}")[0]["n"] >= windows * groups)
         cluster.run("sink", "allow", topic=topic)
         cluster.run("sink", "create", topic, query=job, topic=topic)

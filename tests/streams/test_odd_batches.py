@@ -10,7 +10,6 @@ import pytest
 import firstlight
 from support import streams
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.live_stream import SECONDS, eventually, record, send, stream
 from support.watching import count, events
 
@@ -66,15 +65,17 @@ def test_one_misdated_record_before_a_pause_does_not_make_a_load_late(tmp_path, 
 
 
 @pytest.mark.parametrize("digits", [0, 2], ids=["whole_seconds", "control"])
-@known_bug("streams-lone-record-after-equal-times", match=r"assert [1-9]\d* == 0")
 def test_a_lone_record_a_few_seconds_ahead_makes_none_of_a_load_late(tmp_path, digits):
     began = int(time.time()) - 86400
     load = [record(began + round(id / 100, digits), id) for id in range(2000)]
     with stream(tmp_path, "1s", {"nodes": 1}, partitions=1) as cluster:
         for first in range(0, 1000, 100):
+            last_sent_s = time.monotonic()
             send(cluster, *load[first : first + 100])
         send(cluster, record(began + (15.999 if digits else 16), -1))
         streams.wait_for_records(cluster, "s", 1001)
+        if time.monotonic() - last_sent_s > 4.9:
+            pytest.skip("the machine stalled before the lone record, and event time may share such a pause")
         eventually(lambda: streams.watermark_s(cluster.api, "s") > began + 14, 10 if digits else 120)
         send(cluster, *load[1000:])
         assert streams.wait_for_records(cluster, "s", 2001)["late"] == 0

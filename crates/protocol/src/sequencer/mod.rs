@@ -309,8 +309,7 @@ impl Sequencer {
         if let Some((&last, &median)) = chunk.times.last().zip(chunk.medians.last()) {
             self.tail.extend(&chunk.times);
             // The last record may be dated too early, and then most of its batch says so.
-            let corroborated =
-                self.tail.corroborated(self.rules.lateness, median).max((median > last).then_some(median));
+            let corroborated = self.tail.corroborated(self.rules.lateness).max((median > last).then_some(median));
             let arrived = self.arrival_of(chunk, clock);
             self.head.last_record = Some(LastRecord { arrived, time: last.max(median), corroborated });
             self.weigh_first_batches(chunk, clock);

@@ -4,7 +4,6 @@
 
 use firstlight_model::stream::Micros;
 
-use super::SENDER_PAUSE;
 use super::front::VOTES_MIN;
 
 const RECORDS_MAX: usize = 16;
@@ -21,10 +20,7 @@ impl Tail {
 
     /// The least of the last few times, moved on by those after it that keep the load's pace: by steps of at most the
     /// `lateness` plus the lower quartile of the other steps.
-    ///
-    /// Records that share one time show no pace. After those, a step may also span a sender's pause, as for the front, if
-    /// the `median` of the last batch has taken it too.
-    pub fn corroborated(&self, lateness: Micros, median: Micros) -> Option<Micros> {
+    pub fn corroborated(&self, lateness: Micros) -> Option<Micros> {
         let times = Some(&self.0).filter(|times| times.len() > 1)?;
         let least = (times.len().saturating_sub(VOTES_MIN)..times.len()).min_by_key(|&at| times[at])?;
         let step_to = |at: usize| times[at].saturating_sub(times[at - 1]);
@@ -33,7 +29,7 @@ impl Tail {
             let mut steps = Vec::from_iter(others.map(|other| step_to(other).saturating_abs()));
             steps.sort_unstable();
             let pace = *steps.get(steps.len().saturating_sub(1) / 4).unwrap_or(&0);
-            step_to(at) <= lateness.saturating_add(if pace == 0 && times[at] <= median { SENDER_PAUSE } else { pace })
+            step_to(at) <= lateness.saturating_add(pace)
         };
         let reached = (least + 1..times.len()).take_while(keeps_pace).last().unwrap_or(least);
         times[reached..].iter().copied().min()
