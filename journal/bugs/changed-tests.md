@@ -244,3 +244,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_lakes.py`, `test_lake_specs.py`, `test_lake_identities.py` and `tests/faults/test_living_lakes.py` give `newest_metadata` where they add pyiceberg's roots, and demand the same. Second reader, by reading: as strict, and a new test demands the refusal without the option.
 - `tests/faults/test_upgrades.py::check_tables` demanded that every table keeps its version. That is the digest of its index, and the upgrade must index a text table again. Second reader: the first replacement compared no version at all, and was weaker. Now each Parquet and Delta table must keep its version, and the two CSV tables must have exactly that of a new table of the same files and options.
 - `tests/api/test_web_workbench.py::test_a_reload_keeps_the_draft_the_keys_and_the_saved_queries` let a saved query [replace typed SQL unasked](page-loses-typed-sql.md). It now answers yes to the question. Second reader, by reading and running: as strict.
+- `tests/external/test_topic_specs.py::test_a_sink_keeps_within_its_topics_limit` closed its windows with one record 6 s ahead, which is [the misdated record](streams-lone-record-after-equal-times.md) that must not move a watermark. It now sends three, with the same windows, limits and demands. Awaiting a second reader.
+- `tests/streams/test_odd_batches.py::test_a_lone_record_a_few_seconds_ahead_makes_none_of_a_load_late` is skipped if the machine stalls for 5 s before its lone record, since the manual lets event time share such a pause. Awaiting a second reader.
