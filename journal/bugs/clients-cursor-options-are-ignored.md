@@ -11,6 +11,6 @@ own declaration reads those as 825,373,492. A cursor `WITH HOLD` was gone after 
 
 **Cause.** `Statement::of` (`crates/server/src/postgres/statement.rs`) skips every word between the cursor's name and `FOR`.
 
-**Fix.** Both are refused with `0A000`.
+**Fix.** `BINARY` is refused with `0A000`. `WITH HOLD` is honoured, since [the ODBC driver needs it](clients-duckdb-and-odbc-are-refused.md).
 
-**Cost.** A client that says `WITH HOLD`, and fetches within the transaction, must leave it out.
+**Cost.** The `DECLARE` of such a cursor waits for its job.

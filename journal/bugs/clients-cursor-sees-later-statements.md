@@ -14,6 +14,7 @@ In PostgreSQL a cursor is insensitive, and its constants are read when it is dec
 with the session's tables and settings of that moment. By reading, the same holds for `firstlight.until_error`, and for a portal between Bind and Execute.
 
 **Fix.** `DECLARE` starts the job. A named portal that has been bound and not yet executed is started before its session changes a table or a
-setting. That has no test.
+setting. That has no test. With `firstlight.until_error`, `DECLARE` also waits for the answer, since a job that stops early may need a second.
+A job that fails because its files were replaced is still submitted again at the first fetch, with a notice.
 
 **Cost.** A cursor runs, and counts towards its user's jobs, even if nothing is fetched.

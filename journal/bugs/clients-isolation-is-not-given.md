@@ -10,7 +10,8 @@
 
 **Cause.** The level is parsed and ignored.
 
-**Fix.** `REPEATABLE READ` and `SERIALIZABLE` are refused with `0A000`, in every spelling and when connecting. They cannot be given, since a folder's
-files may be replaced or deleted between two queries.
+**Fix.** `SERIALIZABLE` is refused with `0A000`, in every spelling and when connecting. Refusing `REPEATABLE READ` too [broke DuckDB's connector](clients-duckdb-and-odbc-are-refused.md).
+So such a transaction notes what it has seen (`session/snapshot.rs`), and a query that would see anything else fails with `40001`. An old version cannot be read
+instead, since its files may be gone. A folder or a stream is fixed at its first read, and not at the transaction's first query.
 
-**Cost.** A tool that asks for either must be set to `READ COMMITTED`.
+**Cost.** At that level each query lists the catalog, which was not measured, a busy stream can be read only once, and changes are refused.

@@ -119,4 +119,4 @@ def test_a_begin_that_lacks_its_semicolon_is_refused(cluster):
     with session(cluster) as connection:
         with pytest.raises(psycopg.errors.SyntaxError):
             connection.execute("BEGIN CREATE TABLE unsaved AS SELECT 1")
-        connection.execute("BEGIN TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY, NOT DEFERRABLE")
+        connection.execute("BEGIN TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY, NOT DEFERRABLE")

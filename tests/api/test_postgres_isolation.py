@@ -21,5 +21,9 @@ def test_a_second_read_sees_what_the_isolation_level_says(tmp_path, level, due):
             return
         assert rows(reader, "SELECT n FROM t") == [(1,)]
         cluster.sql("CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
-        again = rows(reader, "SELECT n FROM t")
+        try:
+            again = reader.execute("SELECT n FROM t").fetchall()
+        except psycopg.errors.SerializationFailure:
+            assert level != "READ COMMITTED"
+            return
         assert again == [(due,)], f"the second read gave {again}"

@@ -46,9 +46,8 @@ def test_a_transaction_that_began_read_only_stays_so(cluster, first):
     ],
 )
 def test_no_spelling_gets_an_isolation_level_that_is_not_given(cluster, request_):
-    for level in ("SERIALIZABLE", "REPEATABLE READ"):
-        with session(cluster) as db, pytest.raises(psycopg.errors.FeatureNotSupported, match="read committed"):
-            db.execute(request_.format(level))
+    with session(cluster) as db, pytest.raises(psycopg.errors.FeatureNotSupported, match="read committed"):
+        db.execute(request_.format("SERIALIZABLE"))
     with session(cluster) as db:
         db.execute(request_.format("READ COMMITTED"))
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use firstlight_compute::ArrowRows;
 use firstlight_model::api::{self, Event, Submission};
-use firstlight_model::{Failure, Fraction, Options};
+use firstlight_model::{Failure, Fraction, Options, Plan};
 use firstlight_node::api::{Delivery, JobHandle, JobsApi, MoreRows, Tasks};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -146,11 +146,29 @@ impl JobAnswer {
                     }
                     Err(failure) => tracing::warn!(job = %self.job.id(), %failure, "will read a result again"),
                 }
-            } else if let Some(delivery) = self.events.recv().await {
-                self.on_event(delivery).await?;
             } else {
-                self.follow_again().await?;
+                self.take_event().await?;
             }
+        }
+    }
+
+    /// The plan of the present job.
+    pub(super) fn plan(&self) -> &Plan {
+        self.job.plan()
+    }
+
+    /// Waits for the answer. No other job can replace the present one afterwards.
+    pub(super) async fn settle(&mut self) -> Result<()> {
+        while self.row_count.is_none() {
+            self.take_event().await?;
+        }
+        Ok(())
+    }
+
+    async fn take_event(&mut self) -> Result<()> {
+        match self.events.recv().await {
+            Some(delivery) => self.on_event(delivery).await,
+            None => self.follow_again().await,
         }
     }
 

@@ -26,10 +26,10 @@ const TRANSACTION_MODE_WORDS: [&str; 14] = [
 /// A statement about the session. Names are in lower case, unless they were quoted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Command {
-    /// `BEGIN`, and whether the transaction is read-only, if it says.
-    Begin(Option<bool>),
-    /// `SET TRANSACTION`, likewise.
-    SetTransaction(Option<bool>),
+    Begin(Modes),
+    SetTransaction(Modes),
+    /// `SET SESSION CHARACTERISTICS`.
+    SetDefaultModes(Modes),
     Commit,
     Rollback,
     Savepoint(String),
@@ -56,6 +56,26 @@ pub(crate) enum Command {
     NoOp(&'static str),
 }
 
+/// The modes of a transaction, as far as a statement names them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Modes {
+    pub(crate) is_read_only: Option<bool>,
+    pub(crate) isolation: Option<String>,
+}
+
+impl Modes {
+    fn parse(words: &[&str]) -> Result<Modes> {
+        let mode = words.windows(2).rfind(|pair| matches!(pair, ["read", "only" | "write"]));
+        let level = words.windows(3).rfind(|it| it[..2] == ["isolation", "level"]).map(|it| match it[2] {
+            "read" => "read committed",
+            "repeatable" => "repeatable read",
+            other => other,
+        });
+        level.map_or(Ok(()), |level| supported_settings::check("transaction_isolation", level))?;
+        Ok(Modes { is_read_only: mode.map(|pair| pair[1] == "only"), isolation: level.map(str::to_owned) })
+    }
+}
+
 impl Command {
     /// The command that `tokens` spell. `None` if they are not one, and so may be a query.
     pub(crate) fn parse(tokens: &[&Token]) -> Result<Option<Command>> {
@@ -63,13 +83,6 @@ impl Command {
         let words: Vec<String> = tokens.iter().take(64).map(|token| word_of(token)).collect();
         let words: Vec<&str> = words.iter().map(String::as_str).collect();
         let one_or_all = |name: &str| (name != "all").then(|| name.to_owned());
-        let mode = words.windows(2).rfind(|pair| matches!(pair, ["read", "only" | "write"]));
-        let is_read_only = mode.map(|pair| pair[1] == "only");
-        if let ["begin" | "start", ..] | ["set", "transaction" | "session" | "local", ..] = words[..] {
-            for level in words.windows(3).filter(|it| it[..2] == ["isolation", "level"] && it[2] != "read") {
-                supported_settings::check("transaction_isolation", &level[2].replace("repeatable", "repeatable read"))?;
-            }
-        }
         Ok(Some(match words[..] {
             ["begin", ref modes @ ..] | ["start", "transaction", ref modes @ ..]
                 if let Some(stray) = modes.iter().find(|word| !TRANSACTION_MODE_WORDS.contains(word)) =>
@@ -79,7 +92,7 @@ impl Command {
                     format!("Syntax error at {stray}: end BEGIN with a semicolon"),
                 ));
             }
-            ["begin", ..] | ["start", "transaction", ..] => Command::Begin(is_read_only),
+            ["begin", ..] | ["start", "transaction", ..] => Command::Begin(Modes::parse(&words)?),
             ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Command::Commit,
             ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => Command::Rollback,
             ["rollback", .., "to", name] | ["rollback", .., "to", "savepoint", name] => {
@@ -90,11 +103,9 @@ impl Command {
             ["set", "transaction", "snapshot", ..] => {
                 return Err(Error::new(code::FEATURE_NOT_SUPPORTED, "snapshots are not supported"));
             }
-            ["set", "transaction", ..] => Command::SetTransaction(is_read_only),
-            ["set", "session", "characteristics", ..] if let Some(is_on) = is_read_only => {
-                set(&["default_transaction_read_only", "=", if is_on { "on" } else { "off" }], false)?
-            }
-            ["set", "constraints", ..] | ["set", "session", "characteristics", ..] => Command::NoOp("SET"),
+            ["set", "transaction", ..] => Command::SetTransaction(Modes::parse(&words)?),
+            ["set", "session", "characteristics", ..] => Command::SetDefaultModes(Modes::parse(&words)?),
+            ["set", "constraints", ..] => Command::NoOp("SET"),
             ["set", "local", ref rest @ ..] => set(rest, true)?,
             ["set", "session", ref rest @ ..] | ["set", ref rest @ ..] => set(rest, false)?,
             ["reset", "all"] => Command::ResetAll,

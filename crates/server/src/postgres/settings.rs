@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use firstlight_model::{Fraction, Options, TimeZone};
 
+use super::command::Modes;
 use super::error::{Error, Result, code};
 use super::supported_settings;
 use crate::auth::Caller;
@@ -16,6 +17,8 @@ const UNTIL_ERROR: &str = "firstlight.until_error";
 const INTERVALS: &str = "firstlight.intervals";
 const TIME_ZONE: &str = "timezone";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
+const ISOLATION: &str = "transaction_isolation";
+const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const READ_ONLY: &str = "transaction_read_only";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 
@@ -41,14 +44,14 @@ const DEFAULTS: [(&str, &str); 16] = [
     (TIME_ZONE, "UTC"),
     ("application_name", ""),
     ("default_table_access_method", "heap"),
-    ("default_transaction_isolation", "read committed"),
+    (DEFAULT_ISOLATION, "read committed"),
     ("extra_float_digits", "1"),
     ("jit", "off"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
     ("search_path", "public"),
     ("server_version_num", "160000"),
-    ("transaction_isolation", "read committed"),
+    (ISOLATION, "read committed"),
     (READ_ONLY, "off"),
     (DEFAULT_READ_ONLY, "off"),
 ];
@@ -125,6 +128,9 @@ impl SessionSettings {
 
     /// The value of a setting, by its name in lower case.
     pub(crate) fn get(&self, name: &str) -> Result<&str> {
+        if name == ISOLATION {
+            return Ok(self.isolation());
+        }
         let value =
             [&self.current.local, &self.current.session, &self.initial].into_iter().find_map(|layer| layer.get(name));
         let unknown = || Error::new(code::UNDEFINED_OBJECT, format!("there is no setting {name}; SHOW ALL lists them"));
@@ -133,7 +139,12 @@ impl SessionSettings {
 
     /// Every setting.
     pub(crate) fn all(&self) -> BTreeMap<String, String> {
-        [&self.initial, &self.current.session, &self.current.local].into_iter().flat_map(Clone::clone).collect()
+        let isolation = (ISOLATION.to_owned(), self.isolation().to_owned());
+        [&self.initial, &self.current.session, &self.current.local]
+            .into_iter()
+            .flat_map(Clone::clone)
+            .chain([isolation])
+            .collect()
     }
 
     /// Sets a setting, or resets it if `asked` is `None`.
@@ -154,6 +165,7 @@ impl SessionSettings {
         let value = match name {
             TIME_ZONE if supported_settings::is_utc(&value) => "UTC".to_owned(),
             TIME_ZONE => value.parse::<TimeZone>().map_or(value, String::from),
+            ISOLATION | DEFAULT_ISOLATION => value.trim().to_lowercase(),
             _ => value,
         };
         // The check above lets these be set only to what they already are, so there is nothing to store.
@@ -168,22 +180,45 @@ impl SessionSettings {
             ));
         }
         self.current.local.remove(name);
-        let layer = if is_local { &mut self.current.local } else { &mut self.current.session };
+        let layer = if is_local || name == ISOLATION { &mut self.current.local } else { &mut self.current.session };
         layer.insert(name.to_owned(), value);
         Ok(())
     }
 
-    /// `RESET ALL`. A read-only transaction stays so.
+    /// `RESET ALL`. A transaction keeps its isolation level, and stays read-only if it is.
     pub(crate) fn reset_all(&mut self) {
-        let stays_read_only = self.is_read_only();
+        let kept = Modes {
+            is_read_only: self.is_read_only().then_some(true),
+            isolation: self.current.local.remove(ISOLATION),
+        };
         self.current = Overrides { edit_count: self.current.edit_count, ..Overrides::default() };
-        self.set_read_only(stays_read_only.then_some(true));
+        self.set_modes(&kept);
     }
 
-    /// `READ ONLY` or `READ WRITE`, if either was said, for the rest of the transaction.
-    pub(crate) fn set_read_only(&mut self, is_read_only: Option<bool>) {
-        let value = is_read_only.map(|is_on| if is_on { "on" } else { "off" });
+    /// Sets these modes for the rest of the transaction.
+    pub(crate) fn set_modes(&mut self, modes: &Modes) {
+        let value = modes.is_read_only.map(|is_on| if is_on { "on" } else { "off" });
         self.current.local.extend(value.map(|value| (READ_ONLY.to_owned(), value.to_owned())));
+        self.current.local.extend(modes.isolation.clone().map(|level| (ISOLATION.to_owned(), level)));
+    }
+
+    /// Sets them for later transactions.
+    pub(crate) fn set_default_modes(&mut self, modes: &Modes) -> Result<()> {
+        if let Some(is_on) = modes.is_read_only {
+            self.set(DEFAULT_READ_ONLY, Some(if is_on { "on" } else { "off" }), false)?;
+        }
+        modes.isolation.as_deref().map_or(Ok(()), |level| self.set(DEFAULT_ISOLATION, Some(level), false))
+    }
+
+    /// The level that the transaction has asked for, or else the default as it was when the transaction began.
+    fn isolation(&self) -> &str {
+        let asked = self.current.local.get(ISOLATION).or(self.committed.session.get(DEFAULT_ISOLATION));
+        asked.unwrap_or(&self.initial[DEFAULT_ISOLATION])
+    }
+
+    /// Whether the level is `REPEATABLE READ`.
+    pub(crate) fn repeats_reads(&self) -> bool {
+        self.isolation() == "repeatable read"
     }
 
     /// Whether the session has asked that its statements change nothing.

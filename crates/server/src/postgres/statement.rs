@@ -33,8 +33,8 @@ pub(crate) enum StatementKind {
     Explain,
     /// A query of `pg_catalog` or `information_schema`.
     Catalog,
-    /// `DECLARE` of a cursor with this name, for a statement of this kind.
-    Declare(String, Box<StatementKind>),
+    /// `DECLARE` of a cursor with this name, for a statement of this kind, and whether it says `WITH HOLD`.
+    Declare(String, Box<StatementKind>, bool),
     /// A `CREATE`, a `DROP` or an `ALTER`, which runs as a job too, with its command tag.
     Change(String),
     /// A command that concerns only the session.
@@ -154,8 +154,12 @@ impl Statement {
                 if words.get(before + 1).is_some_and(|verb| is_change(verb)) {
                     return Err(Error::new(code::SYNTAX_ERROR, "Syntax error: a cursor is for a query"));
                 }
-                refuse_cursor_options(words.get(2..before).unwrap_or_default())?;
-                (StatementKind::Declare(word_of(name), Box::new(query)), before + 1)
+                let says = |option| words.iter().take(before).skip(2).any(|word| is_word(word, option));
+                if says("binary") {
+                    let why = "Not supported: a BINARY cursor; ask the driver for binary results of each FETCH";
+                    return Err(Error::new(code::FEATURE_NOT_SUPPORTED, why));
+                }
+                (StatementKind::Declare(word_of(name), Box::new(query), says("with")), before + 1)
             }
             (None, [verb, rest @ ..]) if is_change(verb) => {
                 let object = rest.iter().find(|word| is_word(word, "view") || is_word(word, "table"));
@@ -312,16 +316,6 @@ impl Bound {
         };
         located().unwrap_or(error)
     }
-}
-
-/// Refuses the options between a cursor's name and its `FOR` that would not be honoured.
-fn refuse_cursor_options(options: &[&Token]) -> Result<()> {
-    let why = match options.iter().find(|word| is_word(word, "binary") || is_word(word, "with")) {
-        Some(word) if is_word(word, "binary") => "a BINARY cursor; ask the driver for binary results of each FETCH",
-        Some(_) => "a cursor WITH HOLD; leave that out, and fetch its rows before its transaction ends",
-        None => return Ok(()),
-    };
-    Err(Error::new(code::FEATURE_NOT_SUPPORTED, format!("Not supported: {why}")))
 }
 
 /// The tokens other than whitespace and comments, and the index of each among the lexemes.

@@ -46,10 +46,11 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
         // With SQL_ASCII, PostgreSQL converts nothing either.
         "client_encoding" => (["utf8", "unicode", "sqlascii"].contains(&&*asked.replace(['-', '_', '\''], "")), "UTF8"),
         "datestyle" => (words.all(|word| ["iso", "mdy", "us"].contains(&word)), "ISO, MDY"),
-        // In PostgreSQL too, these two are the same level.
-        "transaction_isolation" | "default_transaction_isolation" => {
-            (["read committed", "read uncommitted"].contains(&asked), "read committed")
-        }
+        // In PostgreSQL too, the first two are the same level.
+        "transaction_isolation" | "default_transaction_isolation" => (
+            ["read committed", "read uncommitted", "repeatable read"].contains(&asked),
+            "read committed or repeatable read",
+        ),
         "intervalstyle" => (asked == "postgres", "postgres"),
         "bytea_output" => (asked == "hex", "hex"),
         // Below 1, PostgreSQL rounds the floats that it sends.

@@ -38,6 +38,11 @@ impl Session<'_> {
             let why = format!("cannot run {} in a read-only transaction", tag.trim_end());
             return Err(Error::new(code::READ_ONLY_SQL_TRANSACTION, why));
         }
+        if self.needs_snapshot() {
+            let why =
+                format!("Not supported: {} in a REPEATABLE READ transaction; ask for READ COMMITTED", tag.trim_end());
+            return Err(Error::new(code::FEATURE_NOT_SUPPORTED, why));
+        }
         self.caller.confirm().await?;
         let submission =
             Submission { sql: Some(bound.sql.clone()), options: self.settings.job_options(), ..Submission::default() };
@@ -116,6 +121,7 @@ impl Session<'_> {
         self.roll_back_edits_to(0);
         self.settings.set_edit_count(0);
         let is_committed = self.settings.end(commit && committed.is_ok());
+        self.end_reads(is_committed);
         committed.map(|()| is_committed).map_err(|failure| match failure.is_retryable() {
             true => Error::new(code::TRANSACTION_RESOLUTION_UNKNOWN, format!("the commit may have failed: {failure}")),
             false => failure.into(),

@@ -41,18 +41,22 @@ impl Session<'_> {
         let tag = match command {
             Command::NoOp(tag) => tag,
             Command::Fetch(..) => unreachable!("a portal fetches from its cursor itself"),
-            Command::Begin(is_read_only) => {
+            Command::Begin(modes) => {
                 settings.begin();
-                settings.set_read_only(*is_read_only);
+                settings.set_modes(modes);
                 "BEGIN"
             }
-            Command::SetTransaction(is_read_only) => {
-                settings.set_read_only(*is_read_only);
+            Command::SetTransaction(modes) => {
+                settings.set_modes(modes);
                 "SET"
             }
+            Command::SetDefaultModes(modes) => settings.set_default_modes(modes).map(|()| "SET")?,
             Command::Commit | Command::Rollback => {
-                self.portals.clear();
-                if self.end_transaction(*command == Command::Commit).await? { "COMMIT" } else { "ROLLBACK" }
+                if self.end_transaction(*command == Command::Commit).await? {
+                    "COMMIT"
+                } else {
+                    "ROLLBACK"
+                }
             }
             Command::Savepoint(name) => settings.save(name).map(|()| "SAVEPOINT")?,
             Command::Release(name) => settings.release(name).map(|()| "RELEASE")?,

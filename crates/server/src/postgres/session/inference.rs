@@ -30,7 +30,7 @@ impl Inference<'_> {
     /// Infers the `untyped` among `types`, and returns those that must wait for the values.
     pub(super) async fn without_values(&self, types: &mut [Type], mut untyped: Vec<usize>) -> Result<Vec<usize>> {
         let kind =
-            if let StatementKind::Declare(_, query) = &self.statement.kind { query } else { &self.statement.kind };
+            if let StatementKind::Declare(_, query, _) = &self.statement.kind { query } else { &self.statement.kind };
         if untyped.is_empty() || *kind == StatementKind::Catalog {
             return Ok(Vec::new());
         }

@@ -6,6 +6,7 @@ mod changes;
 mod commands;
 mod inference;
 mod portal;
+mod snapshot;
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -23,6 +24,7 @@ use tokio::time::Instant;
 
 use self::inference::Inference;
 use self::portal::Portal;
+use self::snapshot::Snapshot;
 use crate::admission::holdings::Holding;
 use crate::admission::places::Places;
 use crate::auth::Caller;
@@ -73,6 +75,8 @@ pub(super) struct Session<'a> {
     pub(super) is_changing: bool,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
+    /// What the open transaction has seen, if it is `REPEATABLE READ`.
+    snapshot: Option<Snapshot>,
     /// The statements' and the portals' part of what all this user's sessions hold.
     holding: Holding,
     /// Changes when a `CancelRequest` for this session arrives.
@@ -119,6 +123,7 @@ impl<'a> Session<'a> {
             is_changing: false,
             statements,
             portals,
+            snapshot: None,
             holding,
             cancelled,
             deadline: None,
@@ -150,6 +155,9 @@ impl<'a> Session<'a> {
                 if let Err(error) = self.handle(request).await {
                     self.wire.report("ERROR", error);
                     self.settings.fail();
+                    if self.settings.transaction_state() == TransactionState::Idle {
+                        self.end_reads(false);
+                    }
                     has_failed = true;
                 }
                 if is_simple {
@@ -169,7 +177,7 @@ impl<'a> Session<'a> {
             TransactionState::Failed => TransactionStatus::Error,
             TransactionState::Idle => {
                 self.settings.end(true);
-                self.portals.clear();
+                self.end_reads(true);
                 TransactionStatus::Idle
             }
         };

@@ -1,7 +1,7 @@
 //! Portals: statements with their parameters bound, which a client describes and executes. Cursors are portals too.
 //!
 //! Invariant: a portal's job starts before its session changes any table or setting, and the portal owns that job. So
-//! whatever ends the portal ends the job: a cancel, an error, or the end of the transaction or of the connection.
+//! whatever ends the portal ends the job: a cancel, an error, or the end of its lifetime.
 
 use firstlight_model::api::Submission;
 use firstlight_sql::{CatalogStatement, Description};
@@ -36,6 +36,15 @@ pub(super) struct Portal {
     source: Option<RowSource>,
     /// The part of its user's quota that those rows take, while the portal waits for its client.
     holding: Option<Holding>,
+    lifetime: Lifetime,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lifetime {
+    Transaction,
+    /// That of a cursor `WITH HOLD`, until its transaction ends.
+    SessionIfCommitted,
+    Session,
 }
 
 enum RowSource {
@@ -113,7 +122,7 @@ impl Session<'_> {
                 self.wire.put(EmptyQueryResponse::new());
                 return Ok(());
             }
-            StatementKind::Declare(name, kind) => {
+            StatementKind::Declare(name, kind, is_held) => {
                 let mut cursor = Portal {
                     kind: *kind,
                     copy: None,
@@ -123,6 +132,7 @@ impl Session<'_> {
                     bound_from: None,
                     source: None,
                     holding: None,
+                    lifetime: if is_held { Lifetime::SessionIfCommitted } else { Lifetime::Transaction },
                 };
                 self.fields_of(&mut cursor).await?;
                 self.keep_portal(name.clone(), cursor)?;
@@ -176,7 +186,24 @@ impl Session<'_> {
         if portal.source.is_none() {
             portal.source = Some(self.open(&portal, fields).await.map_err(|error| portal.bound.locate(error))?);
         }
+        // A job that stops early may need a second, which must not start after the session's later statements.
+        if let Some(RowSource::Job(answer)) = &mut portal.source
+            && (self.settings.until_error().is_some() || portal.lifetime != Lifetime::Transaction)
+        {
+            self.unless_cancelled(answer.settle()).await.map_err(|error| portal.bound.locate(error))?;
+        }
         self.suspend(name, portal)
+    }
+
+    /// Ends what a transaction was reading: its snapshot, and all its portals but the cursors `WITH HOLD`.
+    pub(super) fn end_reads(&mut self, is_committed: bool) {
+        self.snapshot = None;
+        self.portals.retain(|_, portal| {
+            if is_committed && portal.lifetime == Lifetime::SessionIfCommitted {
+                portal.lifetime = Lifetime::Session;
+            }
+            portal.lifetime == Lifetime::Session
+        });
     }
 
     /// Starts the named queries that have been bound and not yet executed.
@@ -269,8 +296,11 @@ impl Session<'_> {
                 refuse_change(&portal.bound.sql)?;
                 self.caller.confirm().await?;
                 let (bound, options) = (portal.bound.clone(), self.settings.job_options());
+                self.take_snapshot().await?;
                 let answer = JobAnswer::start(runner, user.clone(), bound, options, described);
-                return Ok(RowSource::Job(Box::new(self.unless_cancelled(answer).await?)));
+                let mut answer = Box::new(self.unless_cancelled(answer).await?);
+                self.check_snapshot(&mut answer).await?;
+                return Ok(RowSource::Job(answer));
             }
             StatementKind::Catalog => {
                 let (fields, rows) = self.query_catalog(&portal.bound).await?;
@@ -297,8 +327,13 @@ impl Session<'_> {
     async fn query_catalog(&mut self, bound: &Bound) -> Result<(Vec<Field>, PendingRows)> {
         let (backend, user, session) = (self.backend, &self.caller.user, self.number);
         let (settings, catalog_session) = (self.settings.all(), self.catalog_session());
+        self.take_snapshot().await?;
+        let kept = self.snapshot.as_ref().map(|snapshot| snapshot.listing.clone());
         let asking = async {
-            let (lasting, temporary) = backend.catalog.list_in_session(user, &catalog_session).await?;
+            let (lasting, temporary) = match kept {
+                Some(listing) => listing,
+                None => backend.catalog.list_in_session(user, &catalog_session).await?,
+            };
             let temporary = temporary.into_iter().map(|it| catalog::Relation { is_temporary: true, ..it.into() });
             let relations = lasting.into_iter().map(catalog::Relation::from).chain(temporary).collect();
             let snapshot = catalog::CatalogSnapshot { relations, user: user.clone(), session, settings };
@@ -355,6 +390,7 @@ impl Portal {
             bound_from: None,
             source: None,
             holding: None,
+            lifetime: Lifetime::Transaction,
         })
     }
 }
