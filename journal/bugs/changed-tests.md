@@ -231,5 +231,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_sealed_tables.py::test_the_migration_keeps_every_row_and_sample` asks again after 3 s. Second reader, by reading: stricter, though that may miss a slow rebuild.
 - `tests/api/test_views.py::test_a_read_only_transaction_changes_nothing` began a transaction as `SERIALIZABLE`, which [was never given](clients-isolation-is-not-given.md), and is now refused. It asks for `READ COMMITTED`, with the same demands. Second reader: as strict.
 - `tests/sql/slt/floats.slt` demanded `0.0` of `least(-0.0, 2)`, which [was the bug](sql-signed-zero-unions-and-hugeints.md). It demands DuckDB's `-0.0`. Second reader: as strict.
-- `tests/sql/test_file_types.py::test_a_parquet_output_keeps_timestamps_that_are_in_seconds` demanded a `Z` on a `TIMESTAMP` in a map's text, which [marked a local time as UTC](clients-nested-local-times-are-marked-utc.md). It demands the same text without it. Second reader: as strict.
 - `tests/api/test_postgres_isolation.py::test_a_second_read_sees_what_the_isolation_level_says` let a higher level [be refused](clients-isolation-is-not-given.md) only at `BEGIN`. It also lets the second read fail with `40001`, and still fails on any other rows. Awaiting a second reader.

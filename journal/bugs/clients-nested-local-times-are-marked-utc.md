@@ -1,6 +1,6 @@
-# CSV marks local times as UTC inside structs and maps, and in the web page's download
+# CSV marks local times as UTC inside maps, and in the web page's download
 
-- **Status:** fixed
+- **Status:** open
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the fix
@@ -11,7 +11,5 @@
 **Cause.** Clients copy the JSON's text. [The earlier fix](clients-csv-marks-local-times-as-utc.md) removes the `Z` only in the command, from columns
 that hold nothing but timestamps.
 
-**Fix.** The command follows a column's type through lists and structs (`output/local_times.rs`). A map is sent as text, and its type in `started` does not
-name its values' type, so the node writes a `TIMESTAMP` there with no `Z`.
-
-**Cost.** The text of a map of timestamps changes in JSON too, in any zone.
+**Tried.** Lists and structs are mended: the command follows a column's type through them (`output/local_times.rs`). A map is sent as text, and its type in
+`started` does not name its values' type. Writing that text with no `Z` [changed published windows](upgrade-intervals-and-maps-change.md), and was undone. The page is unchanged.

@@ -13,6 +13,6 @@ lacks those spellings.
 
 **Fix.** `least` and `greatest` of floats give one of their arguments unchanged (`language/float_extremes.rs`). A chain of unions is flattened before it is
 widened. A cast to a list of `HUGEINT`s is marked as one of integers, and `//` divides a value that the query casts to `DECIMAL(38,0)` as a float. Both
-spellings of an interval are read, in every edition. A table's column of `DECIMAL(38,0)` is still divided as an integer, since a saved `HUGEINT` has that type too.
+spellings of an interval are read, from the third edition on. A table's column of `DECIMAL(38,0)` is still divided as an integer, since a saved `HUGEINT` has that type too.
 
 **Cost.** `least` and `greatest` of floats no longer use the vectorised kernel, which was not measured.

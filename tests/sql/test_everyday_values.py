@@ -246,7 +246,14 @@ def test_a_series_takes_bare_text_as_its_stop(ask, kind):
     check(ask(sql), ["2"])
 
 
-@pytest.mark.parametrize("value", ["{'at': v}", "map([1], [v])", pytest.param("[v]", id="control")])
+@pytest.mark.parametrize(
+    "value",
+    [
+        "{'at': v}",
+        pytest.param("map([1], [v])", marks=known_bug("clients-nested-local-times-are-marked-utc", match="05:15:00Z")),
+        pytest.param("[v]", id="control"),
+    ],
+)
 def test_a_nested_local_time_in_csv_is_not_called_utc(ask, value):
     (row,), _ = ask(f"SELECT {value} FROM t", column("2026-01-01 05:15:00"), **TOKYO)
     assert re.search("05:15:00[^Z]", row), row

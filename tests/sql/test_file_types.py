@@ -154,7 +154,7 @@ def test_a_parquet_output_keeps_timestamps_that_are_in_seconds(tmp_path):
     sql = f"SELECT {at} AS v, [{at}] AS l, {{'v': {at}}} AS r, MAP {{'k': {at}}} AS m FROM t"
     FIRSTLIGHT.run("sql", sql, table=f"t={table}", output=tmp_path / "out")
     time = "2026-01-05T08:00:00Z"
-    assert_right(tmp_path / "out", "SELECT * FROM t", [(time, [time], {"v": time}, "{k: 2026-01-05T08:00:00}")])
+    assert_right(tmp_path / "out", "SELECT * FROM t", [(time, [time], {"v": time}, f"{{k: {time}}}")])
 
 
 def test_different_maps_are_sent_as_different_text(tmp_path):

@@ -267,10 +267,7 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
             (0..column.len()).map(|row| if column.is_valid(row) { object(row) } else { Value::Null }).collect()
         }
         _ => {
-            // A map is sent as text, and its type does not say which of its times are local. So only instants have a `Z` there.
-            let timestamp =
-                if column.data_type().is_nested() { "%Y-%m-%dT%H:%M:%S%.f" } else { "%Y-%m-%dT%H:%M:%S%.fZ" };
-            let options = FormatOptions::new().with_timestamp_format(Some(timestamp)).with_null("NULL");
+            let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ")).with_null("NULL");
             let options = options.with_formatter_factory(column.data_type().is_nested().then_some(&QuotedStrings));
             let formatter = ArrayFormatter::try_new(column, &options)?;
             let text = |row| Ok(column.is_valid(row).then(|| formatter.value(row).try_to_string()).transpose()?.into());

@@ -43,6 +43,20 @@ pub(super) fn interval(text: &str) -> Result<Cow<'_, str>, ArrowError> {
     respelled.map_or(plain, |sum| Ok(sum.into()))
 }
 
+/// An interval's text without a `Z` after its clock or a point that ends a number, if only those keep it from being read.
+pub(super) fn without_stray_marks(text: &str) -> Cow<'_, str> {
+    let is_readable = |text: &str| interval(text).is_ok_and(|read| parse_interval_month_day_nano(&read).is_ok());
+    if !text.contains(['.', 'Z', 'z']) || is_readable(text) {
+        return text.into();
+    }
+    let ends_in_a_clock = |rest: &&str| rest.rsplit(char::is_whitespace).next().is_some_and(|last| last.contains(':'));
+    let words = spaced(text.trim_end().strip_suffix(['Z', 'z']).filter(ends_in_a_clock).unwrap_or(text));
+    let is_whole = |number: &&str| number.parse::<i64>().is_ok();
+    let words = words.split_whitespace().map(|word| word.strip_suffix('.').filter(is_whole).unwrap_or(word));
+    let bare = Vec::from_iter(words).join(" ");
+    if is_readable(&bare) { bare.into() } else { text.into() }
+}
+
 /// `text` with a space between each number and a unit beside it, and without the `@` that may lead it.
 fn spaced(text: &str) -> String {
     let (mut spaced, mut was_letter) = (String::new(), false);
@@ -61,7 +75,6 @@ fn sum_of_terms(terms: &str) -> Option<String> {
     let (terms @ [_, ..], []) = words.as_chunks::<2>() else { return None };
     let mut sum = IntervalMonthDayNano::ZERO;
     for [amount, unit] in terms {
-        let amount = amount.strip_suffix('.').filter(|whole| !whole.contains('.')).unwrap_or(amount);
         let term = match unit.to_lowercase().as_str() {
             "quarter" | "quarters" => format!("{} months", times(amount, 3)?),
             "mil" | "mils" | "millennium" | "millenniums" | "millennia" | "millenium" => {
@@ -94,7 +107,6 @@ fn with_units(text: &str) -> Result<Cow<'_, str>, ArrowError> {
     if last.eq_ignore_ascii_case("ago") && before.trim_end().ends_with(char::is_alphabetic) {
         return Ok(Vec::from_iter(before.split_whitespace().map(negated)).join(" ").into());
     }
-    let last = last.strip_suffix(['Z', 'z']).filter(|clock| clock.contains(':')).unwrap_or(last);
     let (sign, amount) = last.split_at(usize::from(last.starts_with('-')));
     if !amount.bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte)) {
         return Ok(text.into());

@@ -1,12 +1,15 @@
 //! Functions of DataFusion's that differ from DuckDB's, or else from PostgreSQL's, only for a few values.
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
 use arrow::compute::nullif;
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit, try_cast, when};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, cast, lit, try_cast, when};
 
 use super::arithmetic::round_to_whole;
+use super::clocks::without_stray_marks;
 use super::kernel::kernel;
 use crate::semantics::rewrite::rewrite_plan;
 
@@ -16,6 +19,12 @@ pub(super) fn correct_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Expr::Cast(Cast { expr: text, field }) | Expr::TryCast(TryCast { expr: text, field }) = &mut expr
+        && matches!(field.data_type(), DataType::Interval(_))
+        && text.get_type(schema).is_ok_and(|own| own.is_string())
+    {
+        **text = respell_interval(std::mem::take(text));
+    }
     let Expr::ScalarFunction(call) = &mut expr else { return Ok(expr) };
     match (call.func.name(), &mut call.args[..]) {
         // DataFusion leaves out the padding, without which other decoders refuse the text.
@@ -47,6 +56,17 @@ fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ => {}
     }
     Ok(expr)
+}
+
+fn respell_interval(text: Expr) -> Expr {
+    if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = &text {
+        return lit(without_stray_marks(text).as_ref());
+    }
+    let respell = kernel("without_stray_marks", DataType::Utf8, |texts| {
+        let texts = arrow::compute::cast(&texts[0], &DataType::Utf8)?;
+        Ok(Arc::new(texts.as_string::<i32>().iter().map(|text| text.map(without_stray_marks)).collect::<StringArray>()))
+    });
+    respell.call(vec![text])
 }
 
 /// Makes `list` NULL wherever its items pass the test.
