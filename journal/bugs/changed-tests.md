@@ -246,3 +246,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_web_workbench.py::test_a_reload_keeps_the_draft_the_keys_and_the_saved_queries` let a saved query [replace typed SQL unasked](page-loses-typed-sql.md). It now answers yes to the question. Second reader, by reading and running: as strict.
 - `tests/external/test_topic_specs.py::test_a_sink_keeps_within_its_topics_limit` closed its windows with one record 6 s ahead, which is [the misdated record](streams-lone-record-after-equal-times.md) that must not move a watermark. It now sends three, with the same windows, limits and demands. Awaiting a second reader.
 - `tests/streams/test_odd_batches.py::test_a_lone_record_a_few_seconds_ahead_makes_none_of_a_load_late` is skipped if the machine stalls for 5 s before its lone record, since the manual lets event time share such a pause. Awaiting a second reader.
+- `tests/api/test_views.py::test_a_read_only_transaction_changes_nothing` began a transaction as `SERIALIZABLE`, which [was never given](clients-isolation-is-not-given.md), and is now refused. It asks for `READ COMMITTED`, with the same demands. Second reader: as strict.
+- `tests/sql/slt/floats.slt` demanded `0.0` of `least(-0.0, 2)`, which [was the bug](sql-signed-zero-unions-and-hugeints.md). It demands DuckDB's `-0.0`. Second reader: as strict.
+- `tests/api/test_postgres_isolation.py::test_a_second_read_sees_what_the_isolation_level_says` let a higher level [be refused](clients-isolation-is-not-given.md) only at `BEGIN`. It also lets the second read fail with `40001`, and still fails on any other rows. Awaiting a second reader.
