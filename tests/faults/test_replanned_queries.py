@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from faults.stopped_sorted_queries import ARCHIVE, PUBLISHED, send
-from support.bugs import control, known_bug
 from support.machines import Nodes
 from support.scans import windows
 
@@ -21,15 +20,13 @@ def after_the_upgrade(folder: Path, name: str) -> tuple[list, str | None]:
         return [window["rows"][0]["x"] for window in found], error
 
 
-@known_bug("windows-upgrade-mixes-up-running-totals", match=r"the totals are \[6, 12, 18, 6, 12\]")
-@pytest.mark.parametrize("name", ["sorted_total", control("total")])
+@pytest.mark.parametrize("name", ["sorted_total", "total"])
 def test_a_running_total_goes_on(tmp_path, name):
     totals, error = after_the_upgrade(tmp_path, name)
     assert (totals, error) == ([6, 12, 18, 24, 30], None), f"the totals are {totals}"
 
 
-@known_bug("windows-upgrade-needs-an-uncopied-column", match=r"it ended with .*depots\.csv")
-@pytest.mark.parametrize("name", ["sorted_joined", control("joined")])
+@pytest.mark.parametrize("name", ["sorted_joined", "joined"])
 def test_a_join_goes_on_without_its_tables_file(tmp_path, name):
     regions, error = after_the_upgrade(tmp_path, name)
     assert (regions, error) == (["north"] * 5, None), f"it ended with {error}"

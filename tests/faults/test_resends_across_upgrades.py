@@ -5,12 +5,10 @@ import shutil
 import pytest
 
 from faults.stopped_keyed_batches import ARCHIVE, clock_after, send
-from support.bugs import control, known_bug
 from support.machines import Nodes
 
 
-@known_bug("streams-upgrade-changes-a-batchs-digest", match="the same batch got 409")
-@pytest.mark.parametrize("stream", ["altered", control("plain")])
+@pytest.mark.parametrize("stream", ["altered", "plain"])
 def test_a_batch_that_the_old_release_stored_is_a_repeat(tmp_path, stream):
     shutil.unpack_archive(ARCHIVE, tmp_path)
     with Nodes(tmp_path) as nodes:

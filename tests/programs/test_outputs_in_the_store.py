@@ -2,13 +2,11 @@
 
 import pytest
 
-from support.bugs import control, known_bug
 from support.cluster import cluster_folder_in
 from support.machines import Nodes
 
 
-@known_bug("security-output-enters-the-store", match="an analyst has written into the store")
-@pytest.mark.parametrize("allowed", ["data", control("data/reports")])
+@pytest.mark.parametrize("allowed", ["data", "data/reports"])
 def test_an_output_in_the_clusters_own_folder_is_refused(tmp_path, allowed):
     (store := tmp_path / "data" / "store").mkdir(parents=True)
     with Nodes(tmp_path, store=store, allow_output=tmp_path / allowed) as nodes:
@@ -20,3 +18,9 @@ def test_an_output_in_the_clusters_own_folder_is_refused(tmp_path, allowed):
         done = analyst.attempt("sql", "SELECT 1", output=target, cluster=api.url)
         assert not target.exists(), "an analyst has written into the store"
         assert "cannot write to" in done.stderr
+
+
+def test_an_output_among_the_embedded_logs_is_refused(tmp_path):
+    with Nodes(tmp_path, allow_output=tmp_path) as nodes:
+        api, target = nodes.start("a"), tmp_path / "shared" / "log" / "mine"
+        assert "keeps its own files" in nodes.firstlight.fail("sql", "SELECT 1", output=target, cluster=api.url)

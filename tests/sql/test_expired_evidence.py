@@ -34,8 +34,7 @@ def test_no_record_becomes_a_header(tmp_path, expired, left):
         assert rows == [{"kg": kg} for kg in left] or "another header" in rows, f"the table has {rows}"
 
 
-@known_bug("tables-notation-is-forgotten", match=r"the amount is \[\{'eur': 1\.25\}\]")
-@pytest.mark.parametrize("expires", [True, control(False)])
+@pytest.mark.parametrize("expires", [True, False])
 def test_a_restored_file_keeps_its_decimal_mark(tmp_path, expires):
     folder = write(tmp_path / "charges", a="depot;eur\nLeeds;1.234,5\n", b="depot;eur\nYork;1.250\n")
     sql = "SELECT eur FROM charges WHERE depot = 'York'"
@@ -49,3 +48,12 @@ def test_a_restored_file_keeps_its_decimal_mark(tmp_path, expires):
         copy(folder.rename(tmp_path / "backup"), folder)
         rows = answer(api, sql)
         assert rows == [{"eur": 1250}], f"the amount is {rows}"
+
+
+def test_a_file_that_is_converted_in_place_has_its_new_notation(tmp_path):
+    folder = write(tmp_path / "charges", a="kg;eur\n2,5;1,250\n")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a")
+        nodes.firstlight.run("table", "add", "charges", folder, sample="off", cluster=api.url)
+        (write(tmp_path / "converted", a="kg;eur\n2.5;1.250\n") / "a.csv").rename(folder / "a.csv")
+        assert answer(api, "SELECT eur FROM charges") == [{"eur": 1.25}]

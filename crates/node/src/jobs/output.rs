@@ -19,6 +19,7 @@ use crate::cluster::catalog::Verdict;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::rollback::is_cluster_folder;
 use crate::jobs::job::{Job, short_summary};
 use crate::jobs::saving::Saver;
 
@@ -49,7 +50,14 @@ impl Outputs {
     pub(crate) async fn admit(&self, target: &str) -> Result<String, Failure> {
         let (allowed, target) = (self.allowed.clone(), target.to_owned());
         let admitted = tokio::task::spawn_blocking(move || allowed.admit(&target)).await;
-        admitted.map_err(|error| Failure::Transient(error.to_string()))?
+        let target = admitted.map_err(|error| Failure::Transient(error.to_string()))??;
+        // A cluster's folder is known by its name, whichever cluster has it, and however its store is spelled.
+        if target.split('/').any(is_cluster_folder) || self.allowed.is_reserved(&target) {
+            return Err(Failure::Permanent(format!(
+                "cannot write to {target}: a cluster keeps its own files there; name a folder elsewhere"
+            )));
+        }
+        Ok(target)
     }
 
     /// Fails if an admitted `target` lies in the folder of one of these tables, whose next `table add` would take it in.

@@ -125,7 +125,9 @@ impl Node {
             Listeners::bind(&settings).await?;
         let limits = settings.limits();
         let run_store = RunStore::new(&settings.dir.join("spills"), limits)?;
-        let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?;
+        let logs = settings.cluster_dir.iter().map(|dir| dir.join("log"));
+        let own_folders = logs.chain(["spills", "cache"].map(|name| settings.dir.join(name)));
+        let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?.reserving(own_folders);
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let budget = Budget::new(settings.memory.as_u64());
         objects::set_wait_check(budget::check_while_waiting);

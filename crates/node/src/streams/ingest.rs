@@ -119,7 +119,8 @@ impl Ingest {
                 }
             };
             // An earlier try may have stored the lines that a new column now rejects.
-            let lines = (has_key && !batch.reply.rejected.is_empty() && stream.has_gained_columns()).then_some(lines);
+            let may_be_stored = !batch.reply.rejected.is_empty() && stream.has_gained_columns();
+            let lines = (has_key && (may_be_stored || stream.has_two_digests())).then_some(lines);
             let began = Instant::now();
             let placed = log(&destination, &batch).await?;
             drop(batch.message);
@@ -128,8 +129,15 @@ impl Ingest {
             if has_key || self.may_be_passed(&destination, placed, began).await? {
                 let is_overdue = self.freezes.may_have_held_up(received);
                 match (self.admission(&stream, placed, arrival, is_overdue).await?, held) {
+                    (Admission::Conflict, Some((lines, _reservation))) if stream.has_two_digests() => {
+                        self.admission(&stream, placed, arrival, true).await?;
+                        let Some(first) = self.reply_if_stored(&stream, placed, lines).await? else {
+                            return Ok(Appended::KeyReused);
+                        };
+                        reply = first;
+                    }
                     (Admission::Conflict, _) => return Ok(Appended::KeyReused),
-                    (Admission::Repeat, Some((lines, _reservation))) => {
+                    (Admission::Repeat, Some((lines, _reservation))) if may_be_stored => {
                         self.admission(&stream, placed, arrival, true).await?;
                         reply = self.reply_if_stored(&stream, placed, lines).await?.unwrap_or(reply);
                     }
@@ -185,7 +193,7 @@ impl Ingest {
     ) -> Result<Option<Ingested>, Failure> {
         let (stream, (first, revision)) = (stream.clone(), stream.first_with_key(placed).await?);
         let then = stream.as_of(revision).await?;
-        let compare = move || Ok((first.body == stream.body_digest(&lines)?).then(|| then.reply_to(&lines)));
+        let compare = move || Ok(stream.is_digest_of(first.body, &lines)?.then(|| then.reply_to(&lines)));
         self.parse_with(self.parser().await, compare).await?
     }
 

@@ -6,18 +6,24 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
+use firstlight_model::SqlEdition;
 
 /// The most operators that rewrites may add by copying. Copies of copies can double at every level of a query.
 const COPIED_NODES_MAX: usize = 5_000;
 
 /// Makes names that are unique in one query's plan. They are in upper case, and the query's own are in lower case.
-#[derive(Default)]
 pub(super) struct Names {
+    /// The edition in which the query is planned.
+    pub edition: SqlEdition,
     made: Cell<usize>,
     copied_nodes: Cell<usize>,
 }
 
 impl Names {
+    pub(super) fn new(edition: SqlEdition) -> Names {
+        Names { edition, made: Cell::new(0), copied_nodes: Cell::new(0) }
+    }
+
     pub(super) fn next(&self, role: &str) -> String {
         format!("{role}{}", self.made.replace(self.made.get() + 1))
     }

@@ -30,6 +30,7 @@ mod dependencies;
 mod description;
 mod digest;
 mod division;
+mod earlier_ordering;
 mod early_types;
 mod encoding;
 mod error_location;

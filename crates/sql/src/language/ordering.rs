@@ -9,8 +9,10 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Distinct, Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr, Window};
+use firstlight_model::SqlEdition;
 
 use super::build::{Names, columns_of, project, with_input};
+use super::earlier_ordering;
 use super::peer_order::{self, Sensitivity, calls_of};
 use super::ties::TieBreaker;
 
@@ -45,6 +47,9 @@ pub(super) fn fix_hidden_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// Removes the sorts whose order nothing can see, since a sort ends estimates and gathers its rows on one node. Those
 /// that remain are repeated above whatever would lose their order: a window, or a subquery that will become a join.
 pub(super) fn keep_visible_sorts(plan: LogicalPlan, is_visible: bool, names: &Names) -> Result<LogicalPlan> {
+    if names.edition < SqlEdition::Third {
+        return earlier_ordering::keep_visible_sorts(plan, is_visible, names);
+    }
     let loses_order = || match &plan {
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => plan.expressions().iter().any(becomes_a_join),
         LogicalPlan::Window(window) => moves_rows(window),
@@ -52,7 +57,7 @@ pub(super) fn keep_visible_sorts(plan: LogicalPlan, is_visible: bool, names: &Na
     };
     if is_visible
         && loses_order()
-        && let Some((input, expr)) = with_sort_keys(&plan, names)?
+        && let Some((input, expr)) = with_sort_keys(&plan, passes_order_on, names)?
     {
         let sorted = LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None });
         return project(keep_visible_sorts(sorted, true, names)?, columns_of(plan.schema()));
@@ -79,7 +84,7 @@ fn moves_rows(window: &Window) -> bool {
         || calls_of(window).any(|call| !call.params.partition_by.is_empty() || !call.params.order_by.is_empty())
 }
 
-fn becomes_a_join(expr: &Expr) -> bool {
+pub(super) fn becomes_a_join(expr: &Expr) -> bool {
     let is_joined = |part: &Expr| match part {
         Expr::ScalarSubquery(inner) => Ok(!inner.outer_ref_columns.is_empty()),
         _ => Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))),
@@ -88,17 +93,21 @@ fn becomes_a_join(expr: &Expr) -> bool {
 }
 
 /// If `plan` gives its rows in the order of a sort within it: the plan with that sort's keys as further columns, and the
-/// order in terms of those.
-fn with_sort_keys(plan: &LogicalPlan, names: &Names) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
+/// order in terms of those. The sort is sought only through the nodes that `passes` accepts.
+pub(super) fn with_sort_keys(
+    plan: &LogicalPlan,
+    passes: fn(&LogicalPlan) -> bool,
+    names: &Names,
+) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
     if let LogicalPlan::Sort(sort) = plan {
         let keys = Vec::from_iter(sort.expr.iter().map(|key| key.with_expr(names.column("ORDER").into())));
         let values = sort.expr.iter().zip(&keys).map(|(key, named)| key.expr.clone().alias(named.expr.to_string()));
         return Ok(Some((project(plan.clone(), columns_of(plan.schema()).into_iter().chain(values))?, keys)));
     }
-    if !passes_order_on(plan) || plan.inputs().len() > 1 {
+    if !passes(plan) || plan.inputs().len() > 1 {
         return Ok(None);
     }
-    let Some((input, mut keys)) = with_sort_keys(plan.inputs()[0], names)? else { return Ok(None) };
+    let Some((input, mut keys)) = with_sort_keys(plan.inputs()[0], passes, names)? else { return Ok(None) };
     if let LogicalPlan::Projection(projection) = plan {
         let exprs = projection.expr.iter().cloned().chain(keys.iter().map(|key| key.expr.clone()));
         return Ok(Some((project(input, exprs)?, keys)));
@@ -131,6 +140,9 @@ pub(super) fn settle_repeated(plan: LogicalPlan, names: &Names) -> Result<Logica
 /// Breaks every tie that could decide which rows `plan` gives. Otherwise two copies of it could differ, since each may be
 /// run in another way and be left with other columns.
 pub(super) fn repeatable(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
+    if names.edition < SqlEdition::Third {
+        return earlier_ordering::repeatable(plan, names);
+    }
     let settled = plan.transform_up_with_subqueries(|node| {
         Ok(Transformed::yes(match node {
             LogicalPlan::Limit(limit) => {
@@ -161,7 +173,7 @@ fn with_total_sort(plan: &LogicalPlan, names: &Names) -> Result<Option<LogicalPl
         _ if !is_sorted(plan) => Ok(None),
         LogicalPlan::Sort(sort) => sorted(&sort.input, sort.expr.clone(), names).map(Some),
         LogicalPlan::Window(window) if moves_rows(window) => {
-            let Some((input, keys)) = with_sort_keys(plan, names)? else { return Ok(None) };
+            let Some((input, keys)) = with_sort_keys(plan, passes_order_on, names)? else { return Ok(None) };
             project(sorted(&input, keys, names)?, columns_of(plan.schema())).map(Some)
         }
         _ => {
@@ -182,8 +194,8 @@ fn passes_order_on(node: &LogicalPlan) -> bool {
     matches!(node, Projection(_) | Filter(_) | SubqueryAlias(_) | Limit(_) | Unnest(_) | Union(_) | Window(_))
 }
 
-fn sorted(rows: &LogicalPlan, mut expr: Vec<SortExpr>, names: &Names) -> Result<LogicalPlan> {
-    let (input, keys) = TieBreaker { names }.keys_of(rows)?;
+pub(super) fn sorted(rows: &LogicalPlan, mut expr: Vec<SortExpr>, names: &Names) -> Result<LogicalPlan> {
+    let (input, keys) = TieBreaker { names, is_usable: |_| true }.keys_of(rows)?;
     append(&mut expr, keys);
     if expr.is_empty() {
         return Ok(rows.clone());
@@ -191,7 +203,7 @@ fn sorted(rows: &LogicalPlan, mut expr: Vec<SortExpr>, names: &Names) -> Result<
     project(LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None }), columns_of(rows.schema()))
 }
 
-fn append(keys: &mut Vec<SortExpr>, further: Vec<SortExpr>) {
+pub(super) fn append(keys: &mut Vec<SortExpr>, further: Vec<SortExpr>) {
     for key in further {
         if keys.iter().all(|earlier| earlier.expr != key.expr) {
             keys.push(key);

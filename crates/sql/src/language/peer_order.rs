@@ -97,7 +97,7 @@ pub(super) fn mark(window: Window, names: &Names) -> Result<Window> {
             Vec::from_iter(BTreeSet::from_iter(read.flat_map(Expr::column_refs).cloned()))
         }
     };
-    let (input, keys) = TieBreaker { names }.sources(&window.input, deciding)?;
+    let (input, keys) = TieBreaker { names, is_usable: |_| true }.sources(&window.input, deciding)?;
     with_calls(&window, input, |call, name| {
         if is_sensitive(call) && !keys.is_empty() {
             // Each mark has a name of its own, or it would be taken out of its call as a common subexpression.

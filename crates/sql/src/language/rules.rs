@@ -1,7 +1,8 @@
 //! The rules that take a bound plan to an optimised one, in the order in which they run.
 //!
 //! Invariant: a rule that would change the answer of a query that an earlier [edition](SqlEdition) accepted is skipped for
-//! that edition.
+//! that edition. So is one that would change which window functions it calls, their order, or which columns and blocks it reads:
+//! what a continuous query has stored fits only those.
 
 use std::collections::HashSet;
 
@@ -112,7 +113,7 @@ pub(super) fn apply(
     environment: Environment,
     folded_fields: &HashSet<String>,
 ) -> Result<LogicalPlan> {
-    let context = Context { environment, names: Names::default(), folded_fields };
+    let context = Context { environment, names: Names::new(environment.edition), folded_fields };
     let mut rules = RULES.iter().filter(|(since, _)| *since <= environment.edition);
     rules.try_fold(plan, |plan, (_, rule)| rule(plan, &context))
 }

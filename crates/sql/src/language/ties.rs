@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use datafusion::common::{Column, JoinType, Result};
+use arrow::datatypes::DataType;
+use datafusion::common::{Column, ExprSchema, JoinType, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, SortExpr};
 
 use super::build::{Names, project, with_input};
@@ -15,6 +16,8 @@ use super::encoding;
 
 pub(super) struct TieBreaker<'a> {
     pub names: &'a Names,
+    /// Whether a value of this type can be a key.
+    pub is_usable: fn(&DataType) -> bool,
 }
 
 impl TieBreaker<'_> {
@@ -24,8 +27,10 @@ impl TieBreaker<'_> {
         let (mut keys, mut signs) = (Vec::new(), Vec::new());
         for key in columns.into_iter().map(Expr::Column) {
             let data_type = key.get_type(plan.schema())?;
-            signs.extend(encoding::is_needed(&data_type).then(|| encoding::encoded(key.clone(), &data_type)));
-            keys.push(key);
+            if (self.is_usable)(&data_type) {
+                signs.extend(encoding::is_needed(&data_type).then(|| encoding::encoded(key.clone(), &data_type)));
+                keys.push(key);
+            }
         }
         Ok((plan, keys.into_iter().chain(signs).map(|key| key.sort(true, false)).collect()))
     }
@@ -35,12 +40,13 @@ impl TieBreaker<'_> {
         match plan {
             LogicalPlan::Projection(projection) => {
                 let (mut keys, mut read) = (Vec::new(), Vec::new());
+                let is_usable = |it: &&Column| projection.input.schema().data_type(it).is_ok_and(self.is_usable);
                 for column in wanted {
                     let expr = &projection.expr[projection.schema.index_of_column(&column)?];
                     let operands = BTreeSet::from_iter(expr.column_refs());
-                    match has_subquery(expr) {
-                        true => keys.push(column),
-                        false => read.extend(operands.into_iter().cloned()),
+                    match !has_subquery(expr) && operands.iter().all(is_usable) {
+                        true => read.extend(operands.into_iter().cloned()),
+                        false => keys.push(column),
                     }
                 }
                 let (input, below) = self.sources(&projection.input, distinct(read))?;
@@ -72,7 +78,9 @@ impl TieBreaker<'_> {
                 Ok((with_input(plan, input)?, [keys, own].concat()))
             }
             LogicalPlan::Aggregate(aggregate) if !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => {
-                Ok((plan.clone(), aggregate.schema.columns()[..aggregate.group_expr.len()].to_vec()))
+                let groups = aggregate.group_expr.len();
+                let is_usable = aggregate.schema.fields()[..groups].iter().all(|it| (self.is_usable)(it.data_type()));
+                Ok((plan.clone(), if is_usable { aggregate.schema.columns()[..groups].to_vec() } else { wanted }))
             }
             LogicalPlan::Join(join) if matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right) => {
                 // What is computed from a row of NULLs need not be NULL, as it is in an unmatched row.

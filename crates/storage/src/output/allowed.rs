@@ -18,7 +18,10 @@ const PATH_BYTES_MAX: usize = 4096;
 
 /// The folders that `--allow-output` names. Some may be URLs in object stores.
 #[derive(Clone, Debug)]
-pub struct AllowedOutputs(Vec<PathBuf>);
+pub struct AllowedOutputs {
+    places: Vec<PathBuf>,
+    reserved: Vec<PathBuf>,
+}
 
 impl AllowedOutputs {
     /// Resolves the allowed folders, creating local ones that are missing.
@@ -31,7 +34,18 @@ impl AllowedOutputs {
             opened
                 .map_err(|error| Failure::Permanent(format!("cannot use --allow-output {}: {error}", folder.display())))
         };
-        folders.iter().map(open).collect::<Result<_, _>>().map(AllowedOutputs)
+        folders.iter().map(open).collect::<Result<_, _>>().map(|places| AllowedOutputs { places, reserved: Vec::new() })
+    }
+
+    /// Notes the local `folders` in which the node keeps its own files.
+    pub fn reserving(self, folders: impl IntoIterator<Item = PathBuf>) -> AllowedOutputs {
+        let reserved = folders.into_iter().filter_map(|folder| resolve(&std::path::absolute(folder).ok()?).ok());
+        AllowedOutputs { reserved: reserved.collect(), ..self }
+    }
+
+    /// Whether an admitted `target` is in one of those.
+    pub fn is_reserved(&self, target: &str) -> bool {
+        self.reserved.iter().any(|folder| Path::new(target).starts_with(folder))
     }
 
     /// The canonical path of `target`, if a job may create it. Blocks while it queries an object store.
@@ -43,7 +57,7 @@ impl AllowedOutputs {
         }
         let refusal = |why: &str| Failure::Permanent(format!("cannot write to {target}: {why}"));
         let elsewhere = || {
-            let places: Vec<_> = self.0.iter().map(|place| place.to_string_lossy()).collect();
+            let places: Vec<_> = self.places.iter().map(|place| place.to_string_lossy()).collect();
             refusal(&match places.is_empty() {
                 true => "this cluster lets jobs write nowhere; start it with --allow-output DIR".to_owned(),
                 false => format!("--allow-output lets jobs write only below {}", places.join(" and ")),
@@ -53,12 +67,12 @@ impl AllowedOutputs {
         // first.
         let store_of = |place: &str| Some(place.split_once("://")?.1.split('/').next()?.to_owned());
         let is_known =
-            |store: String| self.0.iter().any(|place| store_of(&place.to_string_lossy()).as_ref() == Some(&store));
+            |store: String| self.places.iter().any(|place| store_of(&place.to_string_lossy()).as_ref() == Some(&store));
         if !target.starts_with('/') && store_of(target).is_some_and(|store| !is_known(store)) {
             return Err(elsewhere());
         }
         if let Some(address) = Address::parse(target)? {
-            let places = self.0.iter().filter_map(|place| Address::parse(place.to_str()?).ok()?);
+            let places = self.places.iter().filter_map(|place| Address::parse(place.to_str()?).ok()?);
             let around = places.filter(|place| address.is_below(place));
             let outermost = around.min_by_key(|place| place.key().as_ref().len()).ok_or_else(elsewhere)?;
             if address.key().parts().skip(outermost.key().parts().count()).any(|name| name.as_ref() == SUCCESS) {
@@ -73,7 +87,7 @@ impl AllowedOutputs {
         if !path.is_absolute() || path.components().any(|component| component == Component::ParentDir) {
             return Err(refusal("give a folder's full path, with no `..` in it"));
         }
-        let is_allowed = |folder: &&Path| self.0.iter().any(|place| folder.starts_with(place));
+        let is_allowed = |folder: &&Path| self.places.iter().any(|place| folder.starts_with(place));
         if is_allowed(&path)
             && let Some(failure) = resolve(path).err().and_then(|error| passing(path, &error))
         {
@@ -112,7 +126,8 @@ impl AllowedOutputs {
         let target = Path::new(target);
         let is_around = |table: &PathBuf| target.starts_with(table) && target != table;
         let Some(table) = canonical(Path::new(crate::tables::root_of(table))).filter(is_around) else { return false };
-        let mut places = self.0.iter().filter_map(|place| canonical(place)).filter(|place| target.starts_with(place));
+        let mut places =
+            self.places.iter().filter_map(|place| canonical(place)).filter(|place| target.starts_with(place));
         !places.any(|place| place.starts_with(&table) || place == Path::new("/"))
     }
 }

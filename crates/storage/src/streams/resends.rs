@@ -6,8 +6,9 @@
 //! The log's order settles that. A *placeholder*, with the batch's key and no lines, is appended in the batch's place. If it is
 //! the first with that key, any try that is still on its way is left out as a conflict.
 
+use arrow::datatypes::Schema;
 use firstlight_model::Failure;
-use firstlight_model::stream::{BatchId, Ingested, KeySearch, MIN_TIME, Micros, Rejection, Revision};
+use firstlight_model::stream::{BatchId, EpochUnit, Ingested, KeySearch, MIN_TIME, Micros, Rejection, Revision};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::batch::{FIXED_BYTES_MAX, REJECTED_LINES_MAX, line_count, records_max, records_of};
@@ -26,13 +27,28 @@ impl Stream {
         let Some(unit) = self.definition().epoch else { return Ok(xxh3_64(lines)) };
         let with_unit = self.entry.earlier.iter().rev().take_while(|(_, earlier)| earlier.epoch == Some(unit));
         let first = with_unit.last().map(|(_, earlier)| parse_nested_schema(&earlier.schema)).transpose()?;
-        let schema = first.as_ref().unwrap_or(&self.declared);
+        Ok(self.digest_by(first.as_ref().unwrap_or(&self.declared), unit, lines))
+    }
+
+    /// Whether a stored batch's digest is that of `lines`. Before format 6 the unit counted if any column used it, even a later one.
+    pub fn is_digest_of(&self, stored: u64, lines: &[u8]) -> Result<bool, Failure> {
+        let is_earlier_form =
+            |unit| stored == digest_in(unit, lines) || stored == self.digest_by(&self.declared, unit, lines);
+        Ok(stored == self.body_digest(lines)? || self.definition().epoch.is_some_and(is_earlier_form))
+    }
+
+    /// Whether a resend may have another digest than the batch that it repeats, which only [`Stream::is_digest_of`] can tell.
+    pub fn has_two_digests(&self) -> bool {
+        self.definition().epoch.is_some() && self.has_gained_columns()
+    }
+
+    fn digest_by(&self, schema: &Schema, unit: EpochUnit, lines: &[u8]) -> u64 {
         let (mut columns, rows_max) = (JsonColumns::new(schema, self.time_column(), Some(unit)), records_max(schema));
         let uses_unit = records_of(lines).any(|(_, record)| {
             _ = try_record(&mut columns, rows_max, record);
             columns.has_used_epoch()
         });
-        Ok(xxh3_64(lines) ^ if uses_unit { unit as u64 + 1 } else { 0 })
+        if uses_unit { digest_in(unit, lines) } else { xxh3_64(lines) }
     }
 
     /// Whether columns have ever been added.
@@ -73,6 +89,10 @@ impl Stream {
         }
         Ingested { unknown_keys: columns.unknown_keys().clone(), ..reply }
     }
+}
+
+fn digest_in(unit: EpochUnit, lines: &[u8]) -> u64 {
+    xxh3_64(lines) ^ (unit as u64 + 1)
 }
 
 /// Parses a record whose values are not wanted, in no more memory than a batch may take.

@@ -18,7 +18,7 @@ use super::refresh::PreviousIndex;
 use super::{Format, parquet, parse_schema, partitions, text};
 
 /// Indexes the listed files. Without a `format`, it is inferred from their names. A `previous` index must have been
-/// built from the same definition.
+/// built from the same definition. If it is outdated, only its notations are used.
 pub fn index(
     previous: Option<&Index>,
     definition: &TableDefinition,
@@ -27,7 +27,7 @@ pub fn index(
     sizes: BlockSizes,
 ) -> Result<Index, Failure> {
     let path = &definition.path;
-    let previous = previous.map(PreviousIndex::new);
+    let (former, previous) = (previous, previous.filter(|it| !it.layout.is_outdated).map(PreviousIndex::new));
     let declared = match &folder.log_schema {
         Some(logged) => Some(logged.to_schema()?),
         None => definition.schema.as_deref().map(parse_schema).transpose()?,
@@ -48,6 +48,7 @@ pub fn index(
         text: &definition.text,
         partitions: &partitions,
         sizes,
+        former: former.map(|it| &it.layout).filter(|it| it.format == format),
         previous: previous.as_ref(),
     };
     let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mixed_zones } = match format {

@@ -41,6 +41,8 @@ pub struct TableFiles<'a> {
     /// The columns that Hive-style partition folders define.
     pub partitions: &'a [Field],
     pub sizes: BlockSizes,
+    /// How the table was read until now, even if by earlier rules.
+    pub former: Option<&'a super::index::Layout>,
     /// The table's previous index, if this is a refresh.
     pub previous: Option<&'a PreviousIndex<'a>>,
 }

@@ -73,8 +73,9 @@ impl FileList {
             None => {
                 let definition = TableDefinition { path, ..self.definition.clone() };
                 let listed = (folder.clone(), self.entries());
+                let outdated = former.filter(|it| it.is_outdated()).map(|it| &*it.index);
                 indexing_threads(&definition)?
-                    .install(|| build::index(None, &definition, listed, None, BlockSizes::USUAL))?
+                    .install(|| build::index(outdated, &definition, listed, None, BlockSizes::USUAL))?
             }
         };
         index.layout.definition = self.definition.clone();

@@ -177,7 +177,7 @@ impl Comparison<'_> {
             // Only an index of the new files can show that they are compactions, alone or with outputs that came earlier.
             let mut draft = ledger.draft();
             let selection = self.with_parts(self.select(&unfinished, &mut draft)?, &draft);
-            let table = self.build(reusable, &selection)?;
+            let table = self.build(&selection)?;
             ledger.extend(&compaction::find(self.previous, &table, &draft)?);
             drafted = Some((table, selection));
         }
@@ -185,7 +185,7 @@ impl Comparison<'_> {
         let selection = self.select(&unfinished, &mut ledger)?;
         // The history may not show that files are apart, even once all the deletions have ended. Their rows do.
         if let Some((added, refusal)) = guess {
-            let table = self.build(reusable, &selection)?;
+            let table = self.build(&selection)?;
             if !compaction::share_no_rows(&table, &added, |file| ledger.knows(file) || !indexed.contains(file))? {
                 return Err(refusal);
             }
@@ -198,7 +198,7 @@ impl Comparison<'_> {
         }
         let table = match drafted {
             Some((table, drafted)) if drafted == selection => table,
-            _ => self.build(reusable, &selection)?,
+            _ => self.build(&selection)?,
         };
         if let Some(previous) = self.previous.filter(|it| self.occasion != Occasion::Add && !it.is_outdated()) {
             refuse_other_reading(previous, &table)?;
@@ -259,7 +259,7 @@ impl Comparison<'_> {
         Ok(Selection { taken, lost, unfinished: unfinished.to_vec(), duplicates, compactions })
     }
 
-    fn build(&self, reusable: Option<&Table>, selection: &Selection) -> Result<Table, Failure> {
+    fn build(&self, selection: &Selection) -> Result<Table, Failure> {
         let mut index = match self.previous.filter(|_| self.occasion != Occasion::Add || !selection.lost.is_empty()) {
             // A table whose files have all gone keeps its columns.
             Some(previous) if !selection.taken.iter().any(has_data) => {
@@ -271,7 +271,8 @@ impl Comparison<'_> {
             }
             _ => {
                 let listing = (self.folder.clone(), selection.taken.clone());
-                build::index(reusable.map(|it| &*it.index), self.definition, listing, None, BlockSizes::USUAL)?
+                let previous = self.previous.filter(|it| it.definition().reads_like(self.definition));
+                build::index(previous.map(|it| &*it.index), self.definition, listing, None, BlockSizes::USUAL)?
             }
         };
         if let Some(previous) = self.previous.filter(|_| !selection.lost.is_empty()) {

@@ -244,6 +244,12 @@ impl Evidence {
         }
     }
 
+    /// The mark that its numbers have, unless they have both or neither.
+    pub fn sole_mark(&self) -> Option<Conventions> {
+        let mark = if self.has_point { Conventions::DECIMAL_POINT } else { Conventions::DECIMAL_COMMA };
+        (self.has_point != self.has_comma).then_some(mark)
+    }
+
     /// Whether some numbers have a point, and each could as well be grouping thousands.
     pub fn may_group_by_points(&self) -> bool {
         self.has_point && self.notation.numbers.has_both_decimal_marks()

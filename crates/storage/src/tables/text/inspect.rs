@@ -7,6 +7,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use firstlight_model::Failure;
 
 use super::SHOWN_CHARACTERS;
+use super::earlier_notations::earlier_notations;
 use super::evidence::Evidence;
 use super::header::csv_dialects;
 use super::records::encoding_of;
@@ -86,12 +87,25 @@ fn infer_columns(
         let names = files.iter_mut().flat_map(|file| &mut file.dialect.columns);
         names.for_each(|name| *name = inferred.spelling(name).to_owned());
     }
-    let (columns, earlier) = (inferred.unified(), earlier_notations(listing));
+    let columns = inferred.unified();
+    let earlier = earlier_notations(listing, &columns);
     let usual_mark = usual_decimal_mark(&columns, files, given);
     let (mut fields, mut notations) = (Vec::new(), HashMap::new());
     for (name, evidence) in columns {
-        let mut notation =
-            evidence.notation(earlier.get(&folded(&name)).copied().unwrap_or_default(), given, usual_mark);
+        let earlier = earlier.get(&folded(&name)).copied().unwrap_or_default();
+        let mut notation = evidence.notation(earlier, given, usual_mark);
+        // Nobody can mend an upload or change its options, so it keeps a mark that nothing in the column speaks against.
+        if listing.folder.file_list.is_some()
+            && notation.numbers.has_both_decimal_marks()
+            && evidence.sole_mark() == Some(earlier.numbers)
+        {
+            notation.numbers = earlier.numbers;
+            let mark = if earlier.numbers == Conventions::DECIMAL_POINT { "point" } else { "comma" };
+            assumptions.push(format!(
+                "The column {name:.SHOWN_CHARACTERS$} is read with a decimal {mark}, as it was when it was uploaded, despite \
+                 --decimal-comma. If its {mark}s group thousands, mend the file and upload it again."
+            ));
+        }
         if files[0].dialect.csv.is_none() {
             notation.numbers = Conventions::SQL_NUMBERS;
         }
@@ -116,19 +130,6 @@ fn usual_decimal_mark(columns: &[(String, Evidence)], files: &[TextFile], given:
     let is_settled =
         shown == Conventions::DECIMAL_POINT || (shown == Conventions::DECIMAL_COMMA && !splits_at_commas());
     if is_settled && given.numbers == Conventions::ANY { shown } else { given.numbers }
-}
-
-/// The notations, by folded name, in which the files that have not changed were read. They count as evidence, so that a
-/// new file can put the meaning of an old value in doubt, but never give it another.
-fn earlier_notations(listing: &TableFiles) -> HashMap<String, Notation> {
-    let dialects = listing.files.iter().filter_map(|entry| earlier_dialect(listing, entry));
-    let mut notations = HashMap::<_, Notation>::new();
-    for dialect in HashSet::<_>::from_iter(dialects) {
-        for (name, notation) in dialect.columns.iter().zip(dialect.style.iter().flat_map(|style| &style.notations)) {
-            *notations.entry(folded(name)).or_default() &= *notation;
-        }
-    }
-    notations
 }
 
 fn earlier_dialect<'a>(listing: &TableFiles<'a>, entry: &FileEntry) -> Option<&'a Dialect> {

@@ -14,6 +14,7 @@ mod column;
 mod csv;
 mod declared_header;
 mod decode;
+mod earlier_notations;
 mod evidence;
 mod file_start;
 mod first_line;
