@@ -84,6 +84,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 14 [Users' programs: trust them with as little as possible](14-programs-and-output.md)
 - 19 [Cutting SQL into stages](19-sql-stages.md)
 - 600 [Where rows go that may go anywhere](600-where-free-rows-go.md)
+- 690 [Digests for SQL](690-digests-for-sql.md)
+- 691 [A node that alone cannot write](691-a-node-that-alone-cannot-write.md)
+- 692 [What a pipeline hides](692-what-a-pipeline-hides.md)
+- 693 [Fencing an output's markers](693-fencing-an-outputs-markers.md)
 - 22 [What did not fit: hot keys, large answers and percentiles](22-what-did-not-fit.md)
 - 60 [An allow-list of syntax, and names that keep their meaning](60-allowed-syntax.md)
 - 66 [Containing a greedy query](66-containing-a-query.md)
@@ -213,6 +217,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 187 [History and a live stream](187-history-and-a-live-stream.md)
 - 188 [What the bytes can tell of a compaction, and of a commit](188-what-the-bytes-can-tell.md)
 - 601 [Choosing a folder's files together](601-choosing-a-folders-files-together.md)
+- 695 [Asking about doubtful files](695-asking-about-doubtful-files.md)
+- 696 [Compactions that nobody saw start](696-compactions-that-nobody-saw-start.md)
 
 ## Clients
 
@@ -230,6 +236,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 431 [A merge on all threads, and the page's last faults](431-a-merge-on-all-threads.md)
 - 260 [Views and saved tables](260-views-and-saved-tables.md)
 - 620 [A saved table is a sealed list of files](620-sealed-tables.md)
+- 680 [The shared store checks its own writes and absences](680-one-durable-write.md)
+- 681 [What a restore of both stores forgets](681-what-a-restore-forgets.md)
+- 682 [What outlives etcd](682-what-outlives-etcd.md)
 - 621 [One outcome for a change to the catalog](621-one-outcome-for-a-change.md)
 - 371 [Uploads that lose nothing, and dropped tables that stay bounded](371-uploads-and-dropped-tables.md)
 - 261 [Skipping blocks through subqueries](261-skipping-through-subqueries.md)
@@ -244,6 +253,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 541 [The slowest queries again, and where the SQL goals stand](541-the-slowest-queries-again.md)
 - 640 [One order for a window's peers](640-one-order-for-peers.md)
 - 641 [Conversions that nobody wrote](641-conversions-that-nobody-wrote.md)
+- 700 [Typing parameters when they are bound](700-typing-parameters-when-they-are-bound.md)
+- 701 [Guards](701-guards.md)
+- 702 [A list of every function and rule](702-a-list-of-every-function.md)
 
 ## Tests and audits
 
@@ -318,3 +330,5 @@ files that have since moved, and targets such as `make bench-faults`, which is n
 | collection, sweep; remains, leftovers | garbage collection; garbage |
 
 [What the first fixes of `6bb287f8` cost](670-what-the-first-fixes-cost.md) compares the two builds.
+
+[Clocks that cannot keep a record out of its window](685-clocks-that-cannot-lose-a-record.md), and [whose key it is, and for how long](686-whose-key-and-for-how-long.md), are about ingest.

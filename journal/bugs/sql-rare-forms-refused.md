@@ -1,4 +1,4 @@
-# Some valid SQL is refused, such as a column as `lag`'s default, or `list[array_length(list)]`
+# Some valid SQL is refused, such as a column as `lag`'s default
 
 - **Status:** open
 - **Class:** 5
@@ -10,13 +10,15 @@
 
 | Refused | Write instead |
 | --- | --- |
-| `substr` with a `SMALLINT` or `TINYINT` position; `-array_length(l)`; `l[array_length(l)]` | a cast to `BIGINT` |
+| `substr` with a `SMALLINT` or `TINYINT` position | a cast to `BIGINT` |
 | `lag(x, 1, y)` or `nth_value(x, y)`, where `y` is a column | a `CASE` on `row_number()` |
 | a `QUALIFY` that reads no window function | a `WHERE` in an outer query |
 | two aggregates or window functions that differ only in brackets | one argument as a column of a subquery |
 | a nested `WITH` that reuses a name; a sorted `SELECT DISTINCT` with an alias that repeats a column of its `*` | another name |
 | a `RANGE` frame that is too narrow to hold any value of its key | a wider frame |
 | a `RANGE` offset written `1.5e-1`, or `1.` over integers | `0.15`, or `1` |
+| a select list with `unnest` that is sorted by a correlated subquery | the subquery as a column |
+| a `HAVING` on a computed key of `GROUP BY ALL` | `GROUP BY 1`, or a `WHERE` |
 | `median` of timestamps over a window | the median of `epoch(t)` |
 | `sqrt('4')` | a cast to `DOUBLE` |
 

@@ -10,7 +10,6 @@ import pytest
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, OffsetSpec
 
-from support.bugs import known_bug
 from support.kafka import PROPERTIES, Kafka, running_kafka
 from support.machines import Nodes
 from support.processes import wait_until
@@ -127,15 +126,31 @@ def test_a_stream_on_a_compacted_topic_goes_on_while_a_file_of_its_table_is_miss
     assert within(20, lambda: sum(status(api)["records"].values()) > 100)
 
 
-@known_bug("streams-wholly-compacted-chunk-stops", raises=AssertionError, match="True = stops_before")
-def test_a_topic_whose_last_chunk_was_all_compacted_away_does_not_stop_its_stream(read_topic):
-    kafka, nodes, _, segment = read_topic
-    nodes.stop("a")
-    # These replace every key, in a segment that is closed before the first cleaning.
+def replace_every_key(kafka: Kafka, segment: Path) -> None:
+    """The new messages are in a segment that is closed before the first cleaning."""
     configure(kafka, {"segment.ms": "1"})
     send(kafka.producer(), range(100, 110))
     send(kafka.producer(), range(110, 111))
     compact_once(kafka, segment, range(110, 111))
+
+
+def test_a_topic_whose_last_chunk_was_all_compacted_away_does_not_stop_its_stream(read_topic):
+    kafka, nodes, _, segment = read_topic
+    nodes.stop("a")
+    replace_every_key(kafka, segment)
+    send(kafka.producer(), range(200, 300))
+    assert not stops_before(nodes.start("a"), 299)
+
+
+def test_a_survivor_of_an_earlier_chunk_excuses_a_last_chunk_that_was_compacted_away(read_topic):
+    kafka, nodes, api, segment = read_topic
+    (producer := kafka.producer()).produce("theirs", json.dumps(scan(1000, time.time())), key="survivor")
+    assert producer.flush() == 0
+    wait_until(lambda: tabled(api) == 101, "the survivor has a chunk of its own")
+    send(producer, range(1010, 1020))
+    wait_until(lambda: tabled(api) == 111, "the last chunk has been read")
+    nodes.stop("a")
+    replace_every_key(kafka, segment)
     send(kafka.producer(), range(200, 300))
     assert not stops_before(nodes.start("a"), 299)
 

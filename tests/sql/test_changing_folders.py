@@ -224,7 +224,6 @@ def test_a_file_with_new_rows_is_not_taken_for_a_compaction(cluster, tmp_path, c
 
 
 @pytest.mark.parametrize("case", ["control", "damaged"])
-@known_bug("tables-damaged-index-is-not-remade", match="is damaged in the store")
 def test_a_damaged_index_is_made_again(tmp_path, case):
     with running_cluster(Firstlight(), tmp_path, nodes=1, memory="1GiB") as cluster:
         batches = small_files(cluster, tmp_path / "files", [1000, 1100])
@@ -239,7 +238,6 @@ def test_a_damaged_index_is_made_again(tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "equals_sign", "hard_link"])
-@known_bug("tables-hidden-file-or-link-counts", match="'n': 2000")
 def test_hidden_files_and_links_are_left_out(cluster, tmp_path, case):
     batches = small_files(cluster, tmp_path, [1000])
     if case == "hard_link":
@@ -250,7 +248,6 @@ def test_hidden_files_and_links_are_left_out(cluster, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["control", "checksums"])
-@known_bug("tables-checksum-files-make-it-stale", match="'n': 600")
 def test_a_table_of_600_files_is_compared_with_its_folder_for_every_query(cluster, tmp_path, case):
     batches = [batch(number, 1) for number in range(601)]
     for number, rows in enumerate(batches):

@@ -13,8 +13,8 @@ def refused(sql: str, refusal: str, entry: str = "sql-rare-forms-refused"):
 
 @cases(
     small_position=refused("SELECT substr(s, k::SMALLINT) FROM t", "'substr' requires Int64"),
-    negated_length=refused("SELECT -array_length([k]) FROM t", "only supports signed numeric"),
-    length_as_index=refused("SELECT [k, x][array_length([k, x])] FROM t", "a call to 'array_element'"),
+    negated_length="SELECT -array_length([k]) FROM t",
+    length_as_index="SELECT [k, x][array_length([k, x])] FROM t",
     column_as_default=refused("SELECT id, lag(k, 1, x) OVER (ORDER BY id) FROM t", "only support Literal types"),
     column_as_place=refused("SELECT id, nth_value(x, k) OVER (ORDER BY id) FROM t", "second argument of nth_value"),
     plain_qualify=refused(
@@ -35,6 +35,10 @@ def refused(sql: str, refusal: str, entry: str = "sql-rare-forms-refused"):
         "SELECT id, sum(id) OVER (ORDER BY id RANGE BETWEEN 0.7 PRECEDING AND 0.2 PRECEDING) FROM t",
         "Invalid window frame",
     ),
+    unnest_by_a_subquery=refused(
+        "SELECT unnest([k, x]) FROM t ORDER BY (SELECT max(y) FROM u WHERE u.k = t.k)", "No field named t.k"
+    ),
+    computed_key_of_all=refused("SELECT k + 1 AS m, count(*) FROM t GROUP BY ALL HAVING m > 2", "Column in HAVING"),
     median_of_times=refused("SELECT id, median(ts) OVER () FROM t", "'median' failed to match any signature"),
     alias_beside_star=refused("SELECT DISTINCT -k AS x, t.* FROM t ORDER BY -k, id", "which would be ambiguous"),
 )

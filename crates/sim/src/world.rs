@@ -96,6 +96,7 @@ impl World {
             blocking,
             stops_early,
             is_program,
+            compares_digests: true,
             is_upkeep: false,
             has_intervals: !blocking,
             continuous,

@@ -78,8 +78,8 @@ pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
 pub use self::language::{
-    Description, KEY_COLUMN, Tables, WINDOWED, WindowCall, check_inlining, costly_calls, may_read_the_clock,
-    type_limiter, walk, with_views,
+    Description, KEY_COLUMN, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, check_inlining, costly_calls,
+    may_read_the_clock, round_casts_to_integers, type_limiter, walk, with_views,
 };
 use self::language::{Environment, Query, Syntax};
 use self::operators::ScanPath;
@@ -169,8 +169,11 @@ fn refuse_lost_branches(plan: &Plan, tables: &Tables) -> error::Result<()> {
 /// Makes the stored plan, after putting into a batch query the values that can be read for it now. Also returns that query.
 fn with_constants(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
     mixed_zones::check(request, &query)?;
-    let (query, constants) =
-        if request.skip_constants { (query, Constants::default()) } else { Constants::find(query)? };
+    let (query, constants) = if request.skip_constants && !planning::sample::has_bare_limit(&query.plan)? {
+        (query, Constants::default())
+    } else {
+        Constants::find(query)?
+    };
     let (query, mut plan) = match query.window_call.clone() {
         Some(call) => continuous::plan(request, &query, tables, &call).map(|plan| (query, plan))?,
         None => forms::with_best_sample(request, query, tables)?,

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
 use firstlight_model::stream::{Alteration, Micros, Resumed, StreamDefinition, StreamId, StreamStatus};
-use firstlight_storage::streams::Streams;
+use firstlight_storage::streams::{BatchKey, Streams};
 use futures::future::try_join_all;
 
 use crate::cluster::catalog::{Catalog, REJECTED_SUFFIX};
@@ -68,10 +68,13 @@ impl StreamsApi {
             |_| Failure::Permanent(format!("{id:?} is no stream's id: give the name of its folder in streams/"));
         let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
         self.refuse_names_in_use(name).await?;
-        let prepare = || async {
+        let prepare = |is_repeat: bool| async move {
             self.refuse_names_in_use(name).await?;
             for (query, reserved) in self.streams.reserved_window_numbers(id).await? {
-                skip_window_numbers(&self.records, &query, reserved).await?;
+                // A name that this cluster knows may since have made reservations of its own.
+                if !(is_repeat && self.records.name(&query).await?.is_some()) {
+                    skip_window_numbers(&self.records, &query, reserved).await?;
+                }
             }
             Ok(())
         };
@@ -120,7 +123,7 @@ impl StreamsApi {
     pub async fn append(
         &self,
         name: &str,
-        key: Option<Vec<u8>>,
+        key: Option<BatchKey>,
         limits: BatchLimits,
         lines: Vec<u8>,
         received: SystemTime,

@@ -176,6 +176,7 @@ pub(crate) async fn finalize(
             unpublished => return Ok(unpublished),
         },
     };
+    saver.catalog.copy_names().await;
     Ok(verdict.map_or_else(Publication::Taken, |()| Publication::InPlace))
 }
 

@@ -35,6 +35,7 @@ pub(crate) fn batch_spec() -> JobSpec {
         blocking: false,
         stops_early: false,
         is_program: false,
+        compares_digests: true,
         is_upkeep: false,
         has_intervals: true,
         continuous: None,

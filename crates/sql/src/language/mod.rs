@@ -32,8 +32,13 @@ mod digest;
 mod division;
 mod earlier_ordering;
 mod early_types;
+mod edge_values;
 mod encoding;
 mod error_location;
+#[cfg(test)]
+mod exposed;
+mod far_times;
+mod float_extremes;
 mod folding;
 mod formats;
 mod forms;
@@ -49,6 +54,7 @@ mod interval_product;
 mod intervals;
 mod json_casts;
 mod kernel;
+mod list_edits;
 mod lists;
 mod literal_arguments;
 mod lone_subquery;
@@ -66,6 +72,7 @@ mod optimizer;
 mod ordered_aggregates;
 mod ordering;
 mod overflow;
+mod overloads;
 mod parameters;
 mod parsed_times;
 mod parser;
@@ -82,6 +89,7 @@ mod snippets;
 mod subquery_names;
 mod syntax;
 mod text_limits;
+mod text_order;
 mod texts;
 mod ties;
 mod time_spellings;
@@ -106,9 +114,11 @@ use firstlight_model::api::Column;
 use firstlight_model::{Plan, SqlEdition, abridge};
 use firstlight_storage::tables::sql_type_name;
 
+pub use self::arithmetic::round_casts_to_integers;
 use self::catalog::Catalog;
 pub use self::costly_calls::costly_calls;
 pub use self::description::{Description, may_read_the_clock};
+pub use self::parameters::UNDECIDED_TYPE;
 pub(super) use self::parameters::parameter_types;
 pub(super) use self::parser::{ONLY_QUERIES, parse_query};
 pub(super) use self::peer_order::calls_of;
@@ -200,7 +210,9 @@ impl Query {
         if environment.edition != SqlEdition::First {
             group_by_all::mark(&mut statement)?;
         }
-        let plan = rules::apply(binder::plan(statement, &aliases, &catalog)?, environment, &folded_fields)?;
+        let bound = binder::plan(statement, &aliases, &catalog)?;
+        text_order::check(&bound, tables)?;
+        let plan = rules::apply(bound, environment, &folded_fields)?;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());

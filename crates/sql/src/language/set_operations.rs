@@ -6,10 +6,12 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
-use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, Projection, Window, cast, ident};
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, Projection, Union, Window, cast, ident,
+};
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier, TableFactor};
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
@@ -71,6 +73,34 @@ pub(super) fn number(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn numbered(side: Arc<LogicalPlan>, name: &str) -> Result<Arc<LogicalPlan>> {
     let copy = row_number().partition_by(side.schema().columns().into_iter().map(Expr::Column).collect()).build()?;
     Ok(Arc::new(LogicalPlan::Window(Window::try_new(vec![copy.alias(name)], side)?)))
+}
+
+/// Makes one union of a chain of them, so that all its branches are widened at once. Two at a time, a decimal would be rounded
+/// to the `FLOAT` beside it, though a later branch has a `DOUBLE`. As in DuckDB, a chain ends where `UNION` meets `UNION ALL`.
+pub(super) fn flatten_unions(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let flat = plan.transform_down_with_subqueries(|node| {
+        let Some((union, is_distinct)) = as_union(&node) else { return Ok(Transformed::no(node)) };
+        let (mut pending, mut inputs) = (vec![&node], Vec::new());
+        while let Some(branch) = pending.pop() {
+            match as_union(branch).filter(|&(_, own)| own == is_distinct) {
+                Some((inner, _)) => pending.extend(inner.inputs.iter().rev().map(Arc::as_ref)),
+                None => inputs.push(Arc::new(flatten_unions(branch.clone())?)),
+            }
+        }
+        let rows = LogicalPlan::Union(Union { inputs, schema: union.schema.clone() });
+        let flat = if is_distinct { LogicalPlan::Distinct(Distinct::All(Arc::new(rows))) } else { rows };
+        Ok(Transformed::new(flat, true, TreeNodeRecursion::Jump))
+    });
+    Ok(flat?.data)
+}
+
+/// The union that `plan` is, and whether it drops repeated rows.
+fn as_union(plan: &LogicalPlan) -> Option<(&Union, bool)> {
+    match plan {
+        LogicalPlan::Union(union) => Some((union, false)),
+        LogicalPlan::Distinct(Distinct::All(rows)) if let LogicalPlan::Union(union) = &**rows => Some((union, true)),
+        _ => None,
+    }
 }
 
 /// Widens the numbers and times on both sides of a set operation to their common types. Leaves any other join alone.

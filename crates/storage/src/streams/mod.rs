@@ -6,6 +6,7 @@
 //!            manifests/ID/PARTITION      which files hold the chunks so far           (`table`)
 //!            pins/ID                     which decisions queries still need           (`pins`)
 //!            clocks/ID/PARTITION         the time that its retention has seen pass    (`table`)
+//!            window-floors/ID            the least number of a window, after a loss   (`window_numbers`)
 //! store      streams/ID/decisions/...    earlier decisions, by the page
 //!            streams/ID/salvaged/...     the keys of batches that reached the table while their partition was halted
 //!            streams/ID/{table,rejected}/...
@@ -22,7 +23,8 @@
 //!
 //! **No batch goes to a stream that was dropped or replaced before the batch was sent.** To save a read of the metadata
 //! store for each batch, a node's last listing of the streams is a *lease*: it may be used for 500 ms from when the
-//! read began. A drop does not return, and no new stream takes a name, until all earlier leases have expired.
+//! read began. A drop does not return, and no new stream takes a name, until all earlier leases have expired. A paused
+//! machine's lease may outlast that, so a name is given again only once its former streams' logs are gone.
 
 mod admissions;
 mod altering;
@@ -34,6 +36,7 @@ mod chunk_rows;
 mod continuity;
 mod decisions;
 mod log;
+mod orphans;
 mod pins;
 mod progress;
 mod recovery;
@@ -52,7 +55,7 @@ mod topic;
 mod window_numbers;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -66,19 +69,19 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::admissions::PlacedBatch;
-pub use self::batch::{Batch, Unfit};
+pub use self::batch::{Batch, BatchKey, Unfit};
 use self::cache::StreamCache;
 pub use self::chunk::ChunkBuilder;
 pub use self::chunk_rows::ChunkRows;
 pub use self::continuity::Continuity;
 use self::log::{Description, Topic};
 pub use self::log::{Log, Logs, Message, Reader, Stamp, TopicWriter};
-pub use self::pins::Start;
+pub use self::pins::{Start, TentativePin};
 pub use self::progress::SequencingProgress;
 pub use self::replay::{ReaderBackoff, Replay};
 pub use self::salvage::Salvage;
 pub use self::stream::Stream;
-pub use self::table::{StreamTable, TableSnapshot, TableWriter};
+pub use self::table::{Checkpointed, StreamTable, TableSnapshot, TableWriter};
 pub use self::topic::TopicChange;
 use crate::meta::SharedRead;
 use crate::meta::{self, Generation, Listing, MetaStore, Put, Snapshot, Version};
@@ -115,7 +118,7 @@ impl Stores {
 /// A node's handle on the cluster's streams.
 pub struct Streams {
     stores: Arc<Stores>,
-    logs: Option<Logs>,
+    logs: OnceLock<Logs>,
     open: Mutex<HashMap<StreamId, Arc<Stream>>>,
     leased: SharedRead<Arc<[Arc<Stream>]>>,
 }
@@ -125,12 +128,18 @@ impl Streams {
     pub fn new(meta: MetaStore, store: SharedStore, logs: Option<Logs>, memory_bytes: u64) -> Streams {
         let (cache, files) = (StreamCache::new(memory_bytes), table::FileMemory::new(memory_bytes));
         let stores = Stores { meta, store, cache, files, runtime: Handle::current() };
+        let logs = logs.map(OnceLock::from).unwrap_or_default();
         Streams { stores: Arc::new(stores), logs, open: Mutex::default(), leased: SharedRead::default() }
     }
 
     /// Where the streams' logs are kept, if the cluster has anywhere.
     pub fn log_store(&self) -> Option<&Logs> {
-        self.logs.as_ref()
+        self.logs.get()
+    }
+
+    /// Gives a handle that was created with no `logs` the cluster's.
+    pub fn adopt_logs(&self, logs: Logs) {
+        self.logs.get_or_init(|| logs);
     }
 
     /// Creates a stream, unless there is one of this name and definition already. `check_name` is asked while the name
@@ -153,6 +162,7 @@ impl Streams {
                     if let Some((entry, reservation)) = self.prepare(name, definition.clone(), now).await? {
                         // Wait out the leases, in which the name may still refer to a stream that was just dropped.
                         tokio::time::sleep(LEASE_EXPIRY).await;
+                        self.remove_former_logs(name).await?;
                         check_name().await?;
                         self.give_name(&entry, reservation).await?;
                     }
@@ -239,12 +249,25 @@ impl Streams {
                 break;
             }
             // The tombstone comes first, so that a crash in between cannot leak the stream's data.
-            self.write_tombstone(&entry).await?;
+            self.write_tombstone(&StreamEntry { was_named: true, ..entry }).await?;
             if self.stores.meta.delete_if(&key_of(name), stored.version).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Deletes the logs of the dropped streams that had this `name`, so that no append to one can succeed.
+    async fn remove_former_logs(&self, name: &str) -> Result<(), Failure> {
+        for stored in self.stores.meta.list(DROPPED_PREFIX).await?.values() {
+            let former: StreamEntry = decode(&stored.value)?;
+            let is_former = former.was_named && former.name == name && former.definition.topic.is_none();
+            // A drop may have written its tombstone and then failed.
+            if is_former && self.stores.entry_named(name).await?.is_none_or(|named| named.id != former.id) {
+                self.logs()?.backend().remove(&Topic::of(&former).name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The streams that have a tombstone: those that were dropped, and those whose creation may not have finished.
@@ -265,7 +288,13 @@ impl Streams {
                 self.logs()?.backend().remove(&Topic::of(&entry).name).await?;
             }
             store.delete_prefix(&format!("streams/{id}")).await?;
-            for prefix in [heads_prefix(id), table::manifests_prefix(id), pins::key_of(id), table::clocks_prefix(id)] {
+            for prefix in [
+                heads_prefix(id),
+                table::manifests_prefix(id),
+                pins::key_of(id),
+                table::clocks_prefix(id),
+                window_numbers::floor_key(id),
+            ] {
                 for (key, stored) in meta.list(&prefix).await? {
                     meta.delete_if(&key, stored.version).await?;
                 }
@@ -323,7 +352,7 @@ impl Streams {
         let mut entry = StreamEntry {
             topic_id,
             warnings,
-            ..StreamEntry::new(StreamId(rand::random()), name, definition, created, partitions)
+            ..StreamEntry::new(self.new_id(), name, definition, created, partitions)
         };
         // Opening validates the definition, before anything is stored.
         let mut stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
@@ -365,14 +394,19 @@ impl Streams {
         let stream = match open.get(&entry.id) {
             Some(known) if known.revision() >= entry.revision => return Ok(known.clone()),
             Some(known) => known.revised(entry)?,
-            None => Stream::open(entry, self.stores.clone(), self.logs()?)?,
+            // The stream is well, and other nodes can serve it.
+            None => Stream::open(
+                entry,
+                self.stores.clone(),
+                self.logs().map_err(|why| Failure::Transient(why.to_string()))?,
+            )?,
         };
         Ok(open.entry(stream.id()).insert_entry(Arc::new(stream)).get().clone())
     }
 
     fn logs(&self) -> Result<&Logs, Failure> {
         let why = "the embedded log serves one machine only: for streams in this cluster, start its nodes with --kafka";
-        self.logs.as_ref().ok_or_else(|| Failure::Permanent(why.to_owned()))
+        self.logs.get().ok_or_else(|| Failure::Permanent(why.to_owned()))
     }
 }
 

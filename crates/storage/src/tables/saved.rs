@@ -5,16 +5,17 @@
 use std::sync::Arc;
 
 use firstlight_model::Failure;
-use firstlight_model::api::TableDefinition;
+use firstlight_model::api::{CsvHeader, TableDefinition};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file_list::{FileList, ListedFile};
 use super::files::{FileEntry, Folder};
-use super::index::{Index, IndexRoot};
+use super::index::{Index, IndexRoot, Layout};
 use super::indexing::{indexing_threads, thread_pool};
 use super::inspection::{BlockSizes, in_parallel};
 use super::names::natural_order;
-use super::{Table, build};
+use super::{Format, Table, build};
+use crate::part_digest::{PartDigest, PartDigests};
 use crate::shared::SharedStore;
 
 /// Every node holds a table's checksums, so a table that would have more pages than this gets larger ones.
@@ -28,16 +29,18 @@ const PIECE_BYTES: u64 = 2 << 20;
 
 impl FileList {
     /// Reads the files at `key` in the `store`, to take their checksums. They are those of the `former` index, if the table
-    /// has one, and else all that are there. Blocks the calling thread.
+    /// has one, and else all that are there. If a job wrote them, they must match the digests in its `success_marker`.
+    /// Blocks the calling thread.
     pub fn seal(
         store: &SharedStore,
         key: String,
         reading: TableDefinition,
         former: Option<&Table>,
+        success_marker: &[u8],
     ) -> Result<FileList, Failure> {
         let path = store.location_of(&key);
         let (definition, first_folder, entries) = match former.map(|former| &former.index.layout) {
-            Some(it) => (it.definition.clone(), it.folder.path.clone(), it.files.iter().cloned().collect()),
+            Some(it) => (with_lines_settled(it), it.folder.path.clone(), it.files.iter().cloned().collect()),
             None => {
                 let (folder, entries) = thread_pool(1)?.install(|| Folder::list(&path))?;
                 (TableDefinition { path: path.clone(), ..reading }, folder.path, entries)
@@ -49,16 +52,29 @@ impl FileList {
         let seal_file = |entry: &FileEntry| {
             let FileEntry { size_bytes, fingerprint, .. } = *entry;
             let starts = Vec::from_iter((0..size_bytes).step_by(PIECE_BYTES as usize));
-            let hashes = in_parallel(&starts, |&start| {
+            let pieces = in_parallel(&starts, |&start| {
                 let file = folder.open(entry)?;
                 let piece = file.read(start, PIECE_BYTES.min(size_bytes - start) as usize);
-                Ok(Vec::from_iter(piece.map_err(|error| file.failure(error))?.chunks(page_bytes as usize).map(xxh3_64)))
+                let piece = piece.map_err(|error| file.failure(error))?;
+                Ok((
+                    Vec::from_iter(piece.chunks(page_bytes as usize).map(xxh3_64)),
+                    PartDigest::of_piece(start, &piece),
+                ))
             })?;
+            let (hashes, shares): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
+            let digest = shares.into_iter().fold(0, u64::wrapping_add);
             let listed = ListedFile { size_bytes, fingerprint, page_bytes, page_hashes: hashes.concat() };
-            Ok((entry.path.clone(), Arc::new(listed)))
+            Ok(((entry.path.clone(), Arc::new(listed)), (entry.path.clone(), digest)))
         };
         let threads = thread_pool(SEALING_THREADS.min(1 + (table_bytes / PIECE_BYTES) as usize))?;
-        let files = threads.install(|| in_parallel(&entries, seal_file))?.into_iter().collect();
+        let (files, digests): (_, PartDigests) =
+            threads.install(|| in_parallel(&entries, seal_file))?.into_iter().unzip();
+        if !success_marker.is_empty() && serde_json::from_slice(success_marker).ok() != Some(digests) {
+            return Err(Failure::Permanent(format!(
+                "the files in {} fail the checksums that they were written with: check the store's disks, and save the table again",
+                store.location_of(&key)
+            )));
+        }
         Ok(FileList { key, definition, first_folder, files })
     }
 
@@ -93,6 +109,20 @@ impl FileList {
         entries.sort_unstable_by(|a, b| natural_order(&a.path, &b.path));
         entries
     }
+}
+
+/// The definition of an upload, with options that keep the first and last lines that it was read with. Nobody can give them later, so a
+/// doubt about its lines would make it unreadable.
+fn with_lines_settled(layout: &Layout) -> TableDefinition {
+    let mut definition = layout.definition.clone();
+    if layout.format == Format::Csv {
+        let was_taken_for = |what| layout.dialects.assumptions().any(|it| it.contains(&format!("taken for {what}.")));
+        let header = [("a header", CsvHeader::First), ("a record", CsvHeader::None)].into_iter();
+        let header = header.filter(|(what, _)| was_taken_for(*what)).map(|(_, header)| header);
+        definition.csv.header = definition.csv.header.into_iter().chain(header).next();
+        definition.text.keep_totals.get_or_insert(true);
+    }
+    definition
 }
 
 impl Table {

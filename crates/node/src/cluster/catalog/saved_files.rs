@@ -8,6 +8,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use firstlight_model::api::{SampleOptions, SampleState, TableDefinition, TableSummary};
 use firstlight_model::saved::{RelationKind, SAVED, SavedId};
 use firstlight_model::stored::{decode, encode};
@@ -165,9 +166,12 @@ impl Catalog {
     ) -> Result<Table, Failure> {
         let digest = entry.and_then(|entry| entry.source.files_digest);
         let mut stored = None;
-        if digest.is_some() {
+        // An inherited table has a list before it has an entry.
+        if digest.is_some() || entry.is_none() {
             let bytes = unless_lost(self.store.get(&list_key(id)).await)?.flatten();
-            stored = bytes.and_then(|it| decode::<Arc<FileList>>(&it).ok()).filter(|it| Some(it.digest()) == digest);
+            stored = bytes
+                .and_then(|it| decode::<Arc<FileList>>(&it).ok())
+                .filter(|it| digest.is_none_or(|digest| it.digest() == digest));
         }
         let (store, is_stored) = (self.store.clone(), stored.is_some());
         let reading = entry.and_then(|entry| entry.source.definition.clone()).unwrap_or(reading);
@@ -175,16 +179,20 @@ impl Catalog {
             "the files in {} are not those that were saved: restore them from a backup, and move any others away",
             self.saved_folder(id)
         ));
+        let marker = match entry {
+            None => self.store.get_file(&format!("{}/_SUCCESS", id.rows_key())).await?,
+            Some(_) => Bytes::new(),
+        };
         let indexed = run_blocking(move || {
             let list = match stored.or_else(|| index.as_ref()?.file_list().cloned()) {
                 Some(list) => list,
-                None => Arc::new(FileList::seal(&store, id.rows_key(), reading, index.as_deref())?),
+                None => Arc::new(FileList::seal(&store, id.rows_key(), reading, index.as_deref(), &marker)?),
             };
             Ok((list.index(&store, index.as_deref())?, list))
         });
         let (table, list) = match indexed.await {
-            // A store that is not mounted seems to lack every file.
-            Err(failure @ Failure::Permanent(_)) => return self.store.check_identity().await.and(Err(failure)),
+            // A store that is not mounted, or an old copy of it, seems to lack the files.
+            Err(failure @ Failure::Permanent(_)) => return self.store.confirm(&[]).await.and(Err(failure)),
             indexed => indexed?,
         };
         let size = |summary: &TableSummary| (summary.files, summary.bytes, summary.rows);
@@ -196,6 +204,8 @@ impl Catalog {
             return Err(altered);
         }
         if !is_stored {
+            // A job writes its parts by their paths, and so perhaps to a copy of the store.
+            self.store.confirm(&list.keys()).await?;
             self.store.put(&list_key(id), encode(&list)).await?;
         }
         Ok(table)
@@ -241,7 +251,7 @@ impl Catalog {
     }
 }
 
-fn list_key(id: SavedId) -> String {
+pub(super) fn list_key(id: SavedId) -> String {
     format!("{SAVED}/{id}/files")
 }
 

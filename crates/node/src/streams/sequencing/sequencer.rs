@@ -10,14 +10,14 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 use firstlight_model::stream::{Admission, BatchId, Fingerprint, Head, KeySearch, Micros, Position};
-use firstlight_protocol::{NextStep, Probe, Sequencer};
+use firstlight_protocol::{CLOCK_TOLERANCE, NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Continuity, Message, PlacedBatch, Reader, TopicChange};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::partition::OwnedPartition;
 use super::survey::Survey;
-use super::takeover::{check_page, has_grown, ranges_to_compare, take_over};
+use super::takeover::{has_grown, ranges_to_compare, take_over};
 
 /// How long a chunk gathers records, unless it is full first.
 const CHUNK_PERIOD: Duration = Duration::from_millis(200);
@@ -62,8 +62,18 @@ fn admit(
     batch: BatchId,
     arrival: Micros,
 ) -> Result<Admission, Failure> {
+    for seq in sequencer.must_search_in(batch) {
+        let decisions = owned.wait(owned.stream.decisions(owned.partition, seq..seq + 1))?;
+        let shares_key = |first: &BatchId| first.shares_key_with(batch);
+        let found = decisions.iter().flat_map(|it| it.keys_without(sequencer.lost_keys())).find(shares_key);
+        if let Some(first) = found {
+            sequencer.on_key_found(first);
+            break;
+        }
+    }
     if let Some(since) = sequencer.must_search_since(batch, arrival) {
-        match owned.wait(owned.stream.find_key(owned.partition, batch.key, since, sequencer.head().keys_from))? {
+        let (end, lost) = (sequencer.head().keys_from, sequencer.lost_keys().clone());
+        match owned.wait(owned.stream.find_key(owned.partition, batch, since, end, lost))? {
             KeySearch::Found(first, _) => sequencer.on_key_found(first),
             KeySearch::Inconclusive if message.awaits_verdict() => {
                 let clock = owned.wait(owned.node.cluster_clock.now())?;
@@ -75,6 +85,21 @@ fn admit(
     Ok(sequencer.admit(message.offset, batch, arrival))
 }
 
+/// The time at which to decide a chunk. An existing topic's records are `future` by this time, so it is checked first.
+fn clock_for(owned: &OwnedPartition, chunk: &mut ChunkBuilder) -> Result<Micros, Failure> {
+    let cluster_clock = &owned.node.cluster_clock;
+    let clock = owned.wait(cluster_clock.now())?;
+    if !(owned.stream.rules().is_external && chunk.depends_on_clock(clock..Micros::MAX)?) {
+        return Ok(clock);
+    }
+    let (latest, clock) = (owned.wait(cluster_clock.latest_at(Instant::now()))?, owned.wait(cluster_clock.now())?);
+    if latest > clock + CLOCK_TOLERANCE && chunk.depends_on_clock(clock..latest)? {
+        let why = "the nodes' and the shared store's clocks disagree on whether a record is future: set the time on their machines";
+        return Err(Failure::Transient(why.to_owned()));
+    }
+    Ok(clock)
+}
+
 /// The heads of the stream's other partitions. One that has had no sequencer gets a head that has never caught up.
 fn other_heads(
     owned: &OwnedPartition,
@@ -83,6 +108,13 @@ fn other_heads(
     let mut heads = if owned.stream.partitions() > 1 { owned.wait(read_all)? } else { vec![None] };
     heads.remove(owned.partition as usize);
     Ok(heads.into_iter().map(|head| head.unwrap_or(Head::start(owned.node.membership.id(), 0))).collect())
+}
+
+/// A batch may have columns that its stream has lost in a restore. Adding them starts another sequencer, which can read it.
+fn regain_columns(owned: &OwnedPartition, message: &Message) -> Result<(), Failure> {
+    let now = owned.wait(owned.node.cluster_clock.now())?;
+    let regained = owned.wait(owned.node.streams.regain_columns(&owned.stream, message, now));
+    regained.map_err(Failure::into_retryable)
 }
 
 /// A sequencer, with its reader of the log and the version of the head that it last stored.
@@ -216,7 +248,7 @@ impl SequencerDriver<'_> {
             // counts.
             if admission.is_none_or(|admission| admission == Admission::First) {
                 builder.presume_arrival(sequencer.presumed_arrival(message.offset));
-                builder.push(&message)?;
+                builder.push(&message).or_else(|failure| regain_columns(owned, &message).and(Err(failure)))?;
             }
             Ok(!(builder.is_full() || sequencer.is_full() || (ends_at_first_batch && builder.has_rows())))
         });
@@ -250,7 +282,7 @@ impl SequencerDriver<'_> {
             self.reader = None;
         }
 
-        let clock = owned.wait(node.cluster_clock.now())?;
+        let clock = clock_for(owned, &mut builder)?;
         let is_alone = stream.partitions() == 1 && !stream.rules().is_external;
         if is_alone && sequencer.is_unsettled() {
             let (times, is_full) = (builder.times_so_far(position, clock)?, builder.is_full() || sequencer.is_full());
@@ -298,7 +330,7 @@ impl SequencerDriver<'_> {
     fn store(&mut self, rows: Option<ChunkRows>) -> Result<(), Failure> {
         let owned @ OwnedPartition { stream, partition, .. } = self.owned;
         self.version = owned.wait(stream.store_head(*partition, Some(self.version), self.sequencer.head(), rows))?;
-        owned.wait(check_page(owned, self.sequencer.head()))
+        Ok(())
     }
 
     /// Fails if the Kafka topic has changed. The partition halts, unless the topic has only gained partitions.
@@ -342,7 +374,11 @@ impl SequencerDriver<'_> {
     fn halt_for_loss(&self, why: String) -> Failure {
         match self.owned.wait(self.owned.stream.check_topic()) {
             Ok(Some(TopicChange::Fatal(why))) => self.halt(why),
-            _ => self.halt(why),
+            _ => {
+                let OwnedPartition { stream, partition, .. } = self.owned;
+                let allowing = stream.allow_for_unseen_restore(*partition, self.sequencer.head().position.offset);
+                self.owned.wait(allowing).err().unwrap_or_else(|| self.halt(why))
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod earlier_avro;
 mod revisions;
+mod swapped_stores;
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -63,7 +64,7 @@ impl StreamFixture {
                 second % 60
             )
         };
-        let batch = self.stream.parse(b"", clock, format!("{}\nbad\n{}", line(seq), line(0)).as_bytes()).unwrap();
+        let batch = self.stream.parse(None, clock, format!("{}\nbad\n{}", line(seq), line(0)).as_bytes()).unwrap();
         self.runtime.block_on(self.stream.log(0).append(batch.message)).unwrap();
 
         let (mut builder, mut reader) =
@@ -72,7 +73,7 @@ impl StreamFixture {
         let offset = reader.read(deadline, u64::MAX, &mut |message| builder.push(&message).map(|()| false)).unwrap();
         let (rows, judged, times) = builder.finish(from, clock).unwrap();
         let to = Position { seq: seq + 1, offset, watermark: judged.greatest - SECOND, ..judged };
-        let keys = vec![BatchId { key: seq.into(), body: seq }];
+        let keys = vec![BatchId { key: seq.into(), body: seq, user: 1 }];
         let decision =
             Decision { times: times.span(), keys, ..Decision::plain(from, to, clock, self.stream.revision()) };
         self.decisions.push(decision.clone());
@@ -117,7 +118,7 @@ fn a_chunk_reads_the_same_from_memory_from_the_log_and_from_the_table() {
         assert_eq!(first_reads.last(), Some(&shown(&fixture.elsewhere(), &decision)));
         fixture.add(&mut writer, &decision);
         if !decision.from.seq.is_multiple_of(3) || decision.to.seq == 40 {
-            writer.commit(0, || Ok(())).unwrap();
+            writer.commit(0).unwrap();
         }
     }
     assert!(first_reads[39].contains("late") && first_reads[39].contains("on_time"));
@@ -137,52 +138,11 @@ fn a_deposed_writer_adds_nothing() {
     let decision = fixture.decide();
     let mut writers = [(); 2].map(|()| TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap());
     writers.iter_mut().for_each(|writer| fixture.add(writer, &decision));
-    assert!(writers[1].commit(0, || Ok(())).is_ok() && writers[0].commit(0, || Ok(())).is_err());
+    assert!(writers[1].commit(0).is_ok() && writers[0].commit(0).is_err());
     writers[1].collect_garbage(YEAR, &HashSet::new()).unwrap();
     assert_eq!(fixture.count_rows(&fixture.table_snapshot()), Ok(2));
     let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
     assert_eq!(std::fs::read_dir(folder).unwrap().count(), 2, "the deposed writer's file was left");
-}
-
-#[test]
-fn a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written() {
-    let mut fixture = StreamFixture::new();
-    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
-    let decision = fixture.decide();
-    fixture.add(&mut writer, &decision);
-    let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
-    let count_files = || std::fs::read_dir(&folder).unwrap().count();
-    let at_first = count_files();
-    let check_store =
-        || if count_files() > at_first { Err(Failure::Transient("an old copy".to_owned())) } else { Ok(()) };
-    assert!(writer.commit(0, check_store).is_err() && count_files() > at_first);
-    assert_eq!(TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap().committed(), decision.from);
-}
-
-#[test]
-fn nothing_counts_as_stored_if_the_store_was_swapped_only_while_it_was_written() {
-    let mut fixture = StreamFixture::new();
-    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
-    let decision = fixture.decide();
-    let folder = fixture.dir.path().join(format!("store/streams/{}", fixture.stream.id()));
-    // By the time of the check the real store is back, without what was written to the copy.
-    let swap_back = |part: &str| {
-        let _may_not_exist = std::fs::remove_dir_all(folder.join(part));
-        Ok(())
-    };
-    fixture.add(&mut writer, &decision);
-    assert!(writer.commit(0, || swap_back("table")).is_err());
-
-    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
-    assert_eq!(writer.committed(), decision.from);
-    writer.checkpoint().unwrap();
-    assert!(
-        writer.check_checkpoint(|| Ok(())).is_ok() && writer.check_checkpoint(|| swap_back("checkpoints")).is_err()
-    );
-
-    (1..PAGE_DECISIONS).for_each(|_| drop(fixture.decide()));
-    let check_page = || fixture.runtime.block_on(fixture.stream.check_page_landed(0, &fixture.head));
-    assert!(check_page().is_ok() && swap_back("decisions").and_then(|()| check_page()).is_err());
 }
 
 #[test]
@@ -193,7 +153,7 @@ fn a_file_that_was_merged_away_stays_while_it_is_fresh_or_pinned() {
     for _ in 0..8 {
         let decision = fixture.decide();
         fixture.add(&mut writer, &decision);
-        writer.commit(0, || Ok(())).unwrap();
+        writer.commit(0).unwrap();
         versions.push(fixture.table_snapshot());
     }
     writer.collect_garbage(SECOND, &HashSet::new()).unwrap();
@@ -266,9 +226,12 @@ fn an_expired_key_is_found_in_the_stored_decisions() {
     (0..70).for_each(|_| drop(fixture.decide()));
     let find = |key, since| {
         let stream = fixture.elsewhere();
-        fixture.runtime.block_on(stream.find_key(0, key, since * SECOND, 68)).unwrap()
+        fixture
+            .runtime
+            .block_on(stream.find_key(0, BatchId { key, body: 0, user: 1 }, since * SECOND, 68, Default::default()))
+            .unwrap()
     };
-    let found = |body| Found(BatchId { key: u128::from(body), body }, 1);
+    let found = |body| Found(BatchId { key: u128::from(body), body, user: 1 }, 1);
     let searches = [5, 10, 40, 67, 68, 99].map(|key| find(key, 10));
     assert_eq!(searches, [Absent, found(10), found(40), found(67), Absent, Absent]);
     assert_eq!(find(99, 0), Absent);
@@ -282,7 +245,11 @@ fn an_expired_key_is_found_in_the_stored_decisions() {
 fn a_logged_batch_shows_whether_its_sender_gave_a_key() {
     let fixture = StreamFixture::new();
     let read = |key: &[u8]| {
-        let payload = fixture.stream.parse(key, 0, b"{}").unwrap().message;
+        let payload = fixture
+            .stream
+            .parse((!key.is_empty()).then(|| super::BatchKey::new("ann", key)), 0, b"{}")
+            .unwrap()
+            .message;
         let message = Message { offset: 0, stamp: None, payload: &payload };
         (fixture.stream.key_of(&message).unwrap().0, message.awaits_verdict())
     };
@@ -296,7 +263,7 @@ fn a_halt_fails_only_the_batches_that_were_not_decided_before_it() {
     let Decision { from, to, .. } = fixture.decide();
     fixture.stream.halt(&firstlight_model::Failure::Permanent("halted".to_owned()));
     let verdict = |offset, key| {
-        let placed = super::PlacedBatch { partition: 0, offset, batch: BatchId { key, body: 0 } };
+        let placed = super::PlacedBatch { partition: 0, offset, batch: BatchId { key, body: 0, user: 1 } };
         fixture.runtime.block_on(fixture.stream.admission_as_decided(placed, 0))
     };
     assert!(verdict(from.offset, 7).unwrap_err().to_string().contains("had already been read"));
@@ -313,7 +280,7 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
     let stream = fixture.runtime.block_on(creating).unwrap();
     let lines = (0..100_000).map(|row| format!("{{\"t\":\"1970-01-01\",\"c{}\":{row}}}\n", row % 100));
     let message = stream
-        .encode_batch(BatchId { key: 1, body: 1 }, false, 0, lines.collect::<String>().as_bytes())
+        .encode_batch(BatchId { key: 1, body: 1, user: 1 }, false, 0, lines.collect::<String>().as_bytes())
         .unwrap()
         .message;
 
@@ -344,9 +311,9 @@ fn a_stream_can_be_recovered_whenever_its_metadata_is_lost() {
     for step in 1..=108 {
         let decision = fixture.decide();
         fixture.add(&mut writer, &decision);
-        writer.commit(0, || Ok(())).unwrap();
+        writer.commit(0).unwrap();
         if step % 20 == 0 {
-            let (stream, first_needed) = (&fixture.stream, writer.checkpoint().unwrap());
+            let (stream, first_needed) = (&fixture.stream, writer.checkpoint().unwrap().first_needed);
             fixture.runtime.block_on(stream.log(0).trim(writer.committed().offset)).unwrap();
             fixture.runtime.block_on(stream.forget(0, first_needed, YEAR)).unwrap();
         } else if step % 13 == 0 {
@@ -356,7 +323,7 @@ fn a_stream_can_be_recovered_whenever_its_metadata_is_lost() {
         }
         let Some(successor) = successors.pop_if(|_| step % 9 == 0) else { continue };
         fixture.runtime.block_on(async {
-            let stream = successor.recover("s", fixture.stream.id(), || async { Ok(()) }).await.unwrap();
+            let stream = successor.recover("s", fixture.stream.id(), |_| async { Ok(()) }).await.unwrap();
             let in_table = stream.table_positions().await.unwrap()[0];
             let table = successor.table(&stream.table_snapshot(StreamTable::Records).await.unwrap()).await.unwrap();
             assert_eq!(table.total_weight(), 2 * in_table.seq);
