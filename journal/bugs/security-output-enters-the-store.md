@@ -1,6 +1,6 @@
 # If `--allow-output` is above the store, an analyst can write among the cluster's own objects
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 4
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -12,4 +12,7 @@ deleted as garbage, though an output is never to be deleted.
 
 **Cause.** `AllowedOutputs::admit` keeps outputs away from the secrets, and `check_outside` from added tables. Nothing checks the store.
 
-**Tried.** Nothing yet.
+**Fix.** An output's resolved path may not lead through any cluster's folder, which is known by its name. Nor may it be among the
+embedded logs, or the accepting node's spills or cache.
+
+**Cost.** No folder above an output can be named `cluster-` and 16 hexadecimal digits.

@@ -1,6 +1,6 @@
 # A stored batch that is sent again after the upgrade can be told that it does not count
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -13,4 +13,7 @@ stream with `--epoch` that has gained a timestamp column, and a batch whose only
 **Cause.** `Stream::body_digest` now looks for the unit's use only in the columns that the stream had when it got the unit. The
 release looked in all of them, and its digests are compared with the new ones for an hour.
 
-**Tried.** Nothing yet.
+**Fix.** Before such a stream reports a conflict, the node compares the first batch's digest with the release's forms of it. If one
+matches, the reply is that of a repeat. The sequencer leaves the second batch out either way, so decided chunks replay the same.
+
+**Cost.** In a stream with `--epoch` that has gained columns, a keyed batch's lines are held until it is admitted.

@@ -1,6 +1,6 @@
 # An upgrade or a restore changes a CSV table's amounts, once the file that showed its decimal mark has expired
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -14,6 +14,10 @@ file had gone. After the upgrade from `6bb287f8` the same file gave 1.25, with a
 The same upgrade also takes in a file that the table had refused, and so turns a column of numbers into text, with a warning.
 
 **Cause.** What was learnt is kept only through the files that an index reuses. An outdated index is not reused, nor a file with a new
-fingerprint. `refuse_other_reading` does not compare notations, and is skipped for an outdated index. (By reading.)
+fingerprint. `refuse_other_reading` does not compare notations, and is skipped for an outdated index.
 
-**Tried.** Nothing yet.
+**Fix.** An outdated index passes on its notations. So does a file that has kept only its path and size, unless a value contradicts
+them: it may have been converted in place. A new file that would turn a column into text is refused across an upgrade too.
+
+**Cost.** After a restore, a column of nothing but `1,250` that was read with a decimal point is refused until the option is given.
+The point may only have been assumed.

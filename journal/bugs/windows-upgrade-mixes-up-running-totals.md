@@ -1,6 +1,6 @@
 # An upgrade silently restarts a running total, if a subquery is sorted by another function across windows
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -14,4 +14,9 @@ warning. The total goes on without that `ORDER BY`, and after a restart of the o
 dropped the sort, and so pruned the call that only the sort read. `keep_visible_sorts` now keeps both, in every edition, so each
 later call has moved up a slot. `apply` pads the state with an empty slot, and nothing compares it with the plan.
 
-**Tried.** Nothing yet. A fix must cover any change of the planner that adds, removes or reorders such calls.
+**Fix.** The first two [editions](../104-editions-of-sql.md) are planned by the release's own rules of order, in `earlier_ordering.rs`.
+That includes `repeatable`, whose new keys also changed what is pruned. `rules.rs` now says that an edition fixes a plan's calls and
+columns, as well as its answer. Naming the slots would not have helped, since the release stored no names.
+
+**Cost.** A second copy of those rules. A running query no longer gets the corrections to `WITH` queries and subqueries' orders until
+it is submitted again, and its `started` event warns of that.

@@ -1,6 +1,6 @@
 # An upgrade ends a continuous query that sorts a subquery by a joined column, if that table's file has changed
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -13,4 +13,4 @@ changed, so the table cannot be read as it was". It goes on without that `ORDER 
 **Cause.** The query's copy of the table has only the columns that the old plan read, and that plan had dropped the sort.
 `keep_visible_sorts` now keeps it, in every edition, so `joined::reading_copy` goes back to the files.
 
-**Tried.** Nothing yet. A fix must cover any change of the planner that reads another column or block.
+**Fix.** Earlier editions keep [the release's rules of order](windows-upgrade-mixes-up-running-totals.md), and so read the same columns.

@@ -211,7 +211,7 @@ impl Comparison<'_> {
             Some((table, drafted)) if drafted == selection => table,
             _ => self.build(&selection)?,
         };
-        if let Some(previous) = self.previous.filter(|it| self.occasion != Occasion::Add && !it.is_outdated()) {
+        if let Some(previous) = self.previous.filter(|_| self.occasion != Occasion::Add) {
             refuse_other_reading(previous, &table)?;
         }
         Ok((table, selection))
@@ -328,7 +328,9 @@ fn refuse_other_reading(previous: &Table, table: &Table) -> Result<(), Failure> 
     let Some(new_files) = subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file))) else {
         return Ok(());
     };
-    let complaint = match (decayed, text::reread_file(&previous.index, &table.index)) {
+    // Today's rules may themselves find other lines than an outdated index has.
+    let reread = text::reread_file(&previous.index, &table.index).filter(|_| !previous.is_outdated());
+    let complaint = match (decayed, reread) {
         (Some((_, field)), _) => format!(
             "the column {} would now be text: mend the values, or run `firstlight table add` again, which accepts that, \
              and can name a value that stands for NULL with --null, or set the type with --schema",

@@ -139,3 +139,23 @@ fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
     assert!(!with_lost_file.is_outdated() && with_lost_file.zone_statistics(0).min.is_null(0));
     assert_eq!(statistics(&with_lost_file, 1), statistics(&old, 1), "the folder still gives the day");
 }
+
+#[test]
+fn an_outdated_index_of_text_passes_on_its_notations_and_its_types() {
+    let fixture = Fixture::new();
+    let evidence = fixture.write("a.csv", "id;eur\n1;1.234,5\n");
+    fixture.write("b.csv", "id;eur\n2;1.250\n");
+    let mut index = Arc::into_inner(Table::from_bytes(&fixture.index().to_bytes()).unwrap().index).unwrap();
+    index.layout.refresh_info.reading_rules = 0;
+    let old = Table::from_bytes(&Table::of(index).to_bytes()).unwrap();
+    assert!(old.is_outdated());
+    let before = rows(&old);
+
+    fs::remove_file(evidence).unwrap();
+    let occasion = Occasion::Check { follow_removals: true };
+    let checked = || source_of(&fixture.definition).unwrap().snapshot(Some(&old), occasion).map(|it| it.table);
+    assert_eq!(rows(&checked().unwrap()), before[1..]);
+
+    fixture.write("c.csv", "id;eur\n3;oops\n4;1,5\n");
+    assert_permanent(checked(), &["c.csv", "would now be text"]);
+}
