@@ -240,3 +240,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/audit/streams/halts.py` made `accept-loss` once for all its losses, which was [a bug](streams-one-acceptance-covers-all.md). It now keeps making the file. Awaiting a second reader.
 - `tests/faults/test_damaged_results.py::test_a_damaged_index_is_named_and_adding_the_table_again_mends_it` demanded a refusal where the index [is now made again](tables-damaged-index-is-not-remade.md). It also renames the table's file, so that the index cannot be, and demands the same. Awaiting a second reader.
 - `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`, and the two tests of a lost index in `tests/api/test_stored_answers.py`, need an index to stay lost. For the same reason, they also touch or remove the table's files, and demand the same. Awaiting a second reader.
+- `tests/sql/test_csv.py`: 17 doubtful first lines, and the three that pandas writes, demanded a warning beside a wrong count. They now demand a refusal, and the same count with the option. The line of totals in `test_text_values.py` moved likewise, to `test_csv_footers.py`. Second reader: stricter for these files. The warning that other totals [had lost](tables-totals-lose-their-warning.md) is back.
+- `tests/sql/test_lakes.py`, `test_lake_specs.py`, `test_lake_identities.py` and `tests/faults/test_living_lakes.py` give `newest_metadata` where they add pyiceberg's roots, and demand the same. Second reader, by reading: as strict, and a new test demands the refusal without the option.
+- `tests/faults/test_upgrades.py::check_tables` demanded that every table keeps its version. That is the digest of its index, and the upgrade must index a text table again. Second reader: the first replacement compared no version at all, and was weaker. Now each Parquet and Delta table must keep its version, and the two CSV tables must have exactly that of a new table of the same files and options.

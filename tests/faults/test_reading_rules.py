@@ -1,7 +1,9 @@
 """Uploads that a release indexed under earlier rules are read by today's, with the options that they were given."""
 
+import json
 import shutil
 
+from faults import stopped_doubtful_uploads as doubtful
 from faults.stopped_text_uploads import ARCHIVE, POINTS_ARCHIVE
 from support.machines import Nodes
 from support.scans import answer
@@ -24,3 +26,16 @@ def test_an_upload_keeps_the_only_decimal_mark_that_its_column_has(tmp_path):
         api = nodes.start("a")
         assert answer(api, "SELECT x FROM points ORDER BY n") == [{"x": 52.52}, {"x": 48.1351}]
         assert "contradict --decimal-comma" in nodes.firstlight.fail("sql", "FROM stray_point", cluster=api.url)
+
+
+def test_an_earlier_release_s_uploads_keep_their_records_and_their_warnings(tmp_path):
+    shutil.unpack_archive(doubtful.ARCHIVE, tmp_path)
+    with Nodes(tmp_path, retention="100years") as nodes:
+        api = nodes.start("a")
+        finals = {name: api.run(doubtful.ALL_OF.format(name))[-1] for name in doubtful.UPLOADS}
+    assert {name: final.get("rows") for name, final in finals.items()} == json.loads(
+        (tmp_path / "told.json").read_text()
+    )
+    doubts = {"years": "--header", "codes": "--header", "totals": "totals", "gaps": "all empty", "spaced": "spaces"}
+    for name, doubt in doubts.items():
+        assert doubt in " ".join(finals[name]["warnings"])
