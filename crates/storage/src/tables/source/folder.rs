@@ -159,7 +159,7 @@ impl FolderSource {
         let is_costly_in = |store: &Address| {
             is_slow_to_list(listed) || store.has_folders() && folders().len() > CHEAP_HDFS_FOLDERS_MAX
         };
-        let data_files = listed.iter().filter(|file| has_data(file)).count();
+        let data_files = listed.iter().filter(|file| !is_known_not_to_be_data(&file.path)).count();
         data_files <= CHEAP_FILES_MAX
             && listed.len() <= CHEAP_NAMES_MAX
             && !self.address.as_ref().is_some_and(is_costly_in)
