@@ -159,7 +159,7 @@ impl FolderSource {
         let is_costly_in = |store: &Address| {
             is_slow_to_list(listed) || store.has_folders() && folders().len() > CHEAP_HDFS_FOLDERS_MAX
         };
-        let data_files = listed.iter().filter(|file| has_data(file)).count();
+        let data_files = listed.iter().filter(|file| !is_known_not_to_be_data(&file.path)).count();
         data_files <= CHEAP_FILES_MAX
             && listed.len() <= CHEAP_NAMES_MAX
             && !self.address.as_ref().is_some_and(is_costly_in)
@@ -188,7 +188,7 @@ impl Comparison<'_> {
             // Only an index of the new files can show that they are compactions, alone or with outputs that came earlier.
             let mut draft = ledger.draft();
             let selection = self.with_parts(self.select(&unfinished, &mut draft)?, &draft);
-            let table = self.build(reusable, &selection)?;
+            let table = self.build(&selection)?;
             ledger.extend(&compaction::find(self.previous, &table, &draft)?);
             drafted = Some((table, selection));
         }
@@ -196,7 +196,7 @@ impl Comparison<'_> {
         let selection = self.select(&unfinished, &mut ledger)?;
         // The history may not show that files are apart, even once all the deletions have ended. Their rows do.
         if let Some((added, refusal)) = guess {
-            let table = self.build(reusable, &selection)?;
+            let table = self.build(&selection)?;
             if !compaction::share_no_rows(&table, &added, |file| ledger.knows(file) || !indexed.contains(file))? {
                 return Err(refusal);
             }
@@ -209,9 +209,9 @@ impl Comparison<'_> {
         }
         let table = match drafted {
             Some((table, drafted)) if drafted == selection => table,
-            _ => self.build(reusable, &selection)?,
+            _ => self.build(&selection)?,
         };
-        if let Some(previous) = self.previous.filter(|it| self.occasion != Occasion::Add && !it.is_outdated()) {
+        if let Some(previous) = self.previous.filter(|_| self.occasion != Occasion::Add) {
             refuse_other_reading(previous, &table)?;
         }
         Ok((table, selection))
@@ -272,7 +272,7 @@ impl Comparison<'_> {
         Ok(Selection { taken, lost, unfinished: unfinished.to_vec(), duplicates, compactions })
     }
 
-    fn build(&self, reusable: Option<&Table>, selection: &Selection) -> Result<Table, Failure> {
+    fn build(&self, selection: &Selection) -> Result<Table, Failure> {
         let mut index = match self.previous.filter(|_| self.occasion != Occasion::Add || !selection.lost.is_empty()) {
             // A table whose files have all gone keeps its columns.
             Some(previous) if !selection.taken.iter().any(has_data) => {
@@ -284,7 +284,8 @@ impl Comparison<'_> {
             }
             _ => {
                 let listing = (self.folder.clone(), selection.taken.clone());
-                build::index(reusable.map(|it| &*it.index), self.definition, listing, None, BlockSizes::USUAL)?
+                let previous = self.previous.filter(|it| it.definition().reads_like(self.definition));
+                build::index(previous.map(|it| &*it.index), self.definition, listing, None, BlockSizes::USUAL)?
             }
         };
         if let Some(previous) = self.previous.filter(|_| !selection.lost.is_empty()) {
@@ -327,7 +328,9 @@ fn refuse_other_reading(previous: &Table, table: &Table) -> Result<(), Failure> 
     let Some(new_files) = subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file))) else {
         return Ok(());
     };
-    let complaint = match (decayed, text::reread_file(&previous.index, &table.index)) {
+    // Today's rules may themselves find other lines than an outdated index has.
+    let reread = text::reread_file(&previous.index, &table.index).filter(|_| !previous.is_outdated());
+    let complaint = match (decayed, reread) {
         (Some((_, field)), _) => format!(
             "the column {} would now be text: mend the values, or run `firstlight table add` again, which accepts that, \
              and can name a value that stands for NULL with --null, or set the type with --schema",
