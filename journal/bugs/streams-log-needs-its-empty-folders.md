@@ -12,6 +12,6 @@ check its disk".
 **Cause.** Only `EmbeddedLogs::create` makes a partition's `drafts`, `floors` and `messages`. The first is empty in a stopped cluster, and the others often are. The check at the
 start passes over a log that gives an error. A fix must tell such a log from one that is lost.
 
-**Fix.** A node that starts makes each embedded log's missing folders. A log that has really lost messages then ends before its decisions do, and its partition halts.
+**Fix.** A node that starts makes each embedded log's missing folders, [if the log is there](streams-node-without-the-log-makes-its-own.md). A log that has really lost messages then ends before its decisions do, and its partition halts.
 
 **Cost.** None.

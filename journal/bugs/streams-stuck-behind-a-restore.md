@@ -10,7 +10,7 @@
 
 **Cause.** A batch with more columns than its stream, and a log whose folder is gone, are transient failures without end.
 
-**Fix.** A sequencer that meets a batch with further columns adds them to its stream, so every record and value is read. An embedded log whose folder is gone is made again,
-empty, at the start. Its partition then halts and says why, and can be resumed. A stream whose own Kafka topic is gone has a warning. See [the decision](../681-what-a-restore-forgets.md).
+**Fix.** A sequencer that meets a batch with further columns adds them to its stream, so every record and value is read. A stream whose own log is gone has a warning.
+Once the operator has made an embedded log's folder again, its partition halts and says why, and can be resumed. See [the decision](../681-what-a-restore-forgets.md).
 
 **Cost.** A stream's status asks Kafka two more questions.

@@ -58,9 +58,10 @@ impl Stream {
     /// asked again, with a short timeout.
     pub async fn warnings(&self) -> Vec<String> {
         let Some(topic) = &self.definition().topic else {
-            let gone = "Kafka shows no topic for the stream, so it takes no records: that has been deleted, or is \
-                        closed to the nodes. Its table can still be queried";
-            let gone = self.has_lost_own_topic().await.then(|| gone.to_owned());
+            // A restore from before a stream was dropped brings it back without its topic.
+            let name = Topic::of(&self.entry).name;
+            let gone = tokio::time::timeout(INSPECTION_TIMEOUT, self.log_store.backend().why_missing(&name));
+            let gone = gone.await.ok().flatten();
             return self.entry.warnings.iter().cloned().chain(gone).collect();
         };
         match tokio::time::timeout(INSPECTION_TIMEOUT, self.log_store.backend().inspect(topic)).await {
@@ -68,13 +69,6 @@ impl Stream {
             Ok(Err(Failure::Permanent(missing))) => vec![missing],
             _ => self.entry.warnings.clone(),
         }
-    }
-
-    /// A restore from before a stream was dropped brings it back without its topic. An embedded log has no id.
-    async fn has_lost_own_topic(&self) -> bool {
-        let name = Topic::of(&self.entry).name;
-        let inspecting = tokio::time::timeout(INSPECTION_TIMEOUT, self.log_store.backend().inspect(&name));
-        self.entry.topic_id.is_some() && matches!(inspecting.await, Ok(Err(Failure::Permanent(_))))
     }
 
     /// How the topic has changed, if it has.

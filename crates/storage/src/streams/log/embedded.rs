@@ -2,6 +2,7 @@
 //! blocking any other.
 //!
 //! ```text
+//! TOPIC/created                     empty; it keeps the topic in a backup that has no empty folders
 //! TOPIC/PARTITION/messages/OFFSET   one message and its checksum, durable before it has this name
 //! TOPIC/PARTITION/floors/OFFSET     empty; messages before the greatest of these may have been deleted
 //! TOPIC/PARTITION/drafts/           messages that have no offset yet
@@ -39,6 +40,7 @@ const RESEND_PAUSE: Duration = Duration::from_secs(5);
 /// Over all the logs of the process, which are on one disk.
 const CALLS_AT_ONCE: usize = 32;
 
+const CREATED: &str = "created";
 const REFUSED: &str = "drafts/refused";
 
 pub(super) struct EmbeddedLogs(pub(super) PathBuf);
@@ -52,6 +54,9 @@ impl LogBackend for EmbeddedLogs {
                     create_folder(&topic.join(partition.to_string()).join(part))?;
                 }
             }
+            if !topic.join(CREATED).exists() {
+                File::create(topic.join(CREATED))?;
+            }
             Ok(Inspection { description: Description { id: None, partitions }, warnings: Vec::new() })
         })
         .await
@@ -61,9 +66,24 @@ impl LogBackend for EmbeddedLogs {
         Err(Failure::Permanent(format!("cannot read the topic {name}: start the cluster with --kafka")))
     }
 
-    /// A backup that is made file by file has no empty folders.
+    /// A backup that is made file by file has no empty folders. A topic that is missing altogether may be on a disk that
+    /// this node lacks, and an empty one in its place would take records that no other node reads.
     async fn mend(&self, name: &str, partitions: u32) -> Result<(), Failure> {
-        self.create(name, partitions).await.map(drop)
+        if off_the_runtime(self.0.join(name), Path::try_exists).await? {
+            self.create(name, partitions).await?;
+        }
+        Ok(())
+    }
+
+    async fn why_missing(&self, name: &str) -> Option<String> {
+        let folder = self.0.join(name);
+        (off_the_runtime(folder.clone(), Path::try_exists).await == Ok(false)).then(|| {
+            format!(
+                "There is no {}, so this node takes no records: mount it. If that log is lost, or the stream was dropped \
+                 after the backup, create the empty folder and restart a node",
+                folder.display()
+            )
+        })
     }
 
     async fn topics(&self) -> Result<Vec<String>, Failure> {

@@ -261,6 +261,12 @@ impl LogBackend for Kafka {
         self.registry.as_ref()
     }
 
+    async fn why_missing(&self, name: &str) -> Option<String> {
+        let gone = "Kafka shows no topic for the stream, so it takes no records: that has been deleted, or is closed to \
+                    the nodes. Its table can still be queried";
+        matches!(self.inspect(name).await, Err(Failure::Permanent(_))).then(|| gone.to_owned())
+    }
+
     async fn topics(&self) -> Result<Vec<String>, Failure> {
         let metadata = self.ask("firstlight.*", |admin, _| admin.inner().fetch_metadata(None, DEADLINE)).await?;
         Ok(metadata.topics().iter().map(|topic| topic.name().to_owned()).collect())

@@ -129,6 +129,8 @@ pub(super) trait LogBackend: Send + Sync {
     async fn mend(&self, _name: &str, _partitions: u32) -> Result<(), Failure> {
         Ok(())
     }
+    /// What to tell the operator, if a topic that was created for a stream is certainly not there.
+    async fn why_missing(&self, name: &str) -> Option<String>;
     /// The names of all the topics that this node may see.
     async fn topics(&self) -> Result<Vec<String>, Failure>;
     async fn remove(&self, name: &str) -> Result<(), Failure>;
