@@ -10,7 +10,8 @@
 
 **Cause.** Only etcd says what each stored object is.
 
-**Fix.** Names and owners are copied to the store before a change is reported. A new cluster inherits the views and tables of the one that had its `--etcd` and `--store`, or of
+**Fix.** Names and owners are copied to the store before a change is reported. A new cluster inherits the views and tables of the one that had its `--etcd`, `--store` and first token, or of
 one that the operator names. See [the decision](../682-what-outlives-etcd.md). Published windows are still not served by the new cluster: `--since` computes them again from the recovered stream.
+A change that is made while the store is away [is still at risk](saved-drop-is-confirmed-without-its-copy.md).
 
 **Cost.** One more write to the store for each change of a name, and its report waits up to 10 s for that. The first start after a loss copies the tables.

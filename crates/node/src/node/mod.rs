@@ -155,6 +155,7 @@ impl Node {
         // A start that has failed so far leaves the cluster open to the release before.
         versions::adopt_format(&meta).await?;
         retry_step(&meta, || rollback_detector.fence()).await?;
+        stores::note_etcd(&settings, &store).await;
         lineage::register_store(&settings).await;
 
         let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
@@ -171,8 +172,6 @@ impl Node {
             spill_runs(lacking_bytes);
         });
         retry_step(&meta, || Box::pin(lineage::inherit(&settings, &store_root, &store, &catalog))).await?;
-        // This ends the search for predecessors.
-        stores::note_etcd(&settings, &store).await;
         Box::pin(catalog.load_indexes()).await;
         let migrations = Migrations { meta: meta.clone(), streams: streams.clone(), catalog: catalog.clone() };
 

@@ -15,8 +15,6 @@ use crate::cluster::rollback::{cluster_folder, is_cluster_folder};
 use crate::cluster::starting;
 use crate::settings::Settings;
 
-pub(super) const ETCD_MARKERS: &str = "etcd";
-
 /// The metadata store, and the root of the shared store.
 pub(super) fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, SharedStore)> {
     let embedded = |part: &str| {
@@ -74,7 +72,7 @@ pub(super) async fn note_etcd(settings: &Settings, store: &SharedStore) {
 pub(super) fn etcd_marker(settings: &Settings) -> Option<String> {
     let mut addresses = settings.etcd.clone();
     addresses.sort_unstable();
-    (!addresses.is_empty()).then(|| format!("{ETCD_MARKERS}/{:016x}", xxh3_64(addresses.join(",").as_bytes())))
+    (!addresses.is_empty()).then(|| format!("etcd/{:016x}", xxh3_64(addresses.join(",").as_bytes())))
 }
 
 /// Other clusters' folders and keys may be closed to this node, which is then none of theirs.

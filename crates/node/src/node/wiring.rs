@@ -114,6 +114,7 @@ impl Wiring {
         );
 
         self.catalog.relay.on_joined(membership.clone(), self.exchange.clone());
+        lifecycle.spawn_vital("the copier of saved names", self.catalog.clone().repeat_failed_copies());
         lifecycle.spawn_vital("the checker of tables", self.catalog.clone().check_periodically(membership.clone()));
         let (catalog, membership, health) = (self.catalog.clone(), membership.clone(), self.health.changes());
         lifecycle.spawn_vital("the preloader of samples", async move { catalog.preload(membership, health).await });

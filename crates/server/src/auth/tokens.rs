@@ -226,7 +226,8 @@ impl Tokens {
 
 async fn store_first(meta: &MetaStore, revocations: &Revocations, digest: blake3::Hash) -> Result<(), Failure> {
     let id = id_of(digest);
-    let is_revoked = match meta.get(&key_of(&id)).await? {
+    let known = meta.get(&key_of(&id)).await?;
+    let is_revoked = match &known {
         Some(known) => decode(&known.value)?.summary.revoked.is_some(),
         None => revocations.has(&id).await?,
     };
@@ -235,7 +236,13 @@ async fn store_first(meta: &MetaStore, revocations: &Revocations, digest: blake3
             "this node's first token has been revoked; if no administrator is left, start it with a new one"
         );
         // The earlier cluster's folder will be deleted, and an earlier release recorded nothing.
-        revocations.record(&id).await?;
+        match revocations.record(&id).await {
+            // A store that is full must not keep a node from returning to its cluster.
+            Err(failure) if known.is_some() => {
+                tracing::warn!(%failure, "cannot copy the revocation to the shared store")
+            }
+            recorded => recorded?,
+        }
     }
     let grant = Grant { user: FIRST_USER.to_owned(), role: Role::Administrator, until_error: None, intervals: false };
     store(meta, digest, grant, is_revoked.then(Utc::now)).await

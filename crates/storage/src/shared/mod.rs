@@ -156,6 +156,10 @@ impl SharedStore {
         if self.size_if_present(key).await?.is_some() {
             return Ok(());
         }
+        // S3 serves no range of an empty object.
+        if source.size_if_present(key).await? == Some(0) {
+            return self.put_file(key, Bytes::new()).await;
+        }
         // An object store may list the marker of a folder, which cannot be read.
         let Some(object) = source.open_object(key).await? else { return Ok(()) };
         let (mut pieces, mut sink) = (object.into_stream(), BufWriter::new(self.objects.clone(), path_of(key)?));

@@ -15,7 +15,7 @@ use firstlight_model::api::TableDefinition;
 use firstlight_model::saved::{RelationKind, SAVED};
 use firstlight_model::stored::{decode, encode};
 use firstlight_storage::shared::SharedStore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::saved_files::list_key;
 use super::{Catalog, Saved};
@@ -24,14 +24,25 @@ const COPIES: &str = "saved-names";
 
 /// How long the report of a change waits for its copy.
 const COPY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 impl Catalog {
     /// Copies the names, so that a change which is about to be reported outlives the metadata store. The change stands
-    /// whatever happens here. If the shared store is away, the next change, start or garbage collection makes the copy.
+    /// whatever happens here. If the shared store is away, [`Catalog::repeat_failed_copies`] makes the copy.
     pub(crate) async fn copy_names(&self) {
         let copied = timeout(COPY_TIMEOUT, Box::pin(self.store.unless_away(self.try_to_copy_names()))).await;
         if copied != Ok(Ok(())) {
             tracing::warn!(?copied, "cannot copy the names of saved tables to the shared store; will try again");
+            self.names_not_copied.notify_one();
+        }
+    }
+
+    /// Until a failed copy has been made, a loss of the metadata store would undo the change, and bring dropped tables back.
+    pub(crate) async fn repeat_failed_copies(self: Arc<Self>) {
+        loop {
+            self.names_not_copied.notified().await;
+            sleep(RETRY_PAUSE).await;
+            self.copy_names().await;
         }
     }
 
@@ -53,14 +64,28 @@ impl Catalog {
     }
 
     /// Takes over the saved relations of the cluster whose `folder` is `theirs`, unless that has been done. One whose name
-    /// is in use here gets its id as a suffix.
-    pub(crate) async fn inherit(self: &Arc<Self>, folder: &str, theirs: &SharedStore) -> Result<(), Failure> {
-        if self.directory().await?.1.predecessors.contains(folder) {
-            return Ok(());
+    /// is in use here gets its id as a suffix. Returns whether this cluster's copy of its names now stands for theirs.
+    pub(crate) async fn inherit(self: &Arc<Self>, folder: &str, theirs: &SharedStore) -> Result<bool, Failure> {
+        if !self.directory().await?.1.predecessors.contains(folder) {
+            let named = match last_copy(theirs).await {
+                Err(Failure::Permanent(why) | Failure::Damaged(why)) => {
+                    tracing::error!(folder, why, "no view or table is inherited until {COPIES} is restored there");
+                    None
+                }
+                named => named?,
+            };
+            let Some(named) = named else { return Ok(false) };
+            self.take_over(folder, theirs, named).await?;
         }
-        let Some(latest) = theirs.list(COPIES).await?.pop() else { return Ok(()) };
-        let replaced = || Failure::Transient(format!("{folder}/{latest} was deleted while it was being read"));
-        let named: BTreeMap<String, Saved> = decode(&theirs.get(&latest).await?.ok_or_else(replaced)?)?;
+        self.try_to_copy_names().await.map(|()| true)
+    }
+
+    async fn take_over(
+        self: &Arc<Self>,
+        folder: &str,
+        theirs: &SharedStore,
+        named: BTreeMap<String, Saved>,
+    ) -> Result<(), Failure> {
         let mut whole = Vec::new();
         for (name, saved) in named {
             match self.copy_contents(&saved, theirs).await {
@@ -108,4 +133,10 @@ impl Catalog {
         }
         Ok(())
     }
+}
+
+async fn last_copy(store: &SharedStore) -> Result<Option<BTreeMap<String, Saved>>, Failure> {
+    let Some(latest) = store.list(COPIES).await?.pop() else { return Ok(None) };
+    let replaced = || Failure::Transient(format!("{} was deleted while it was being read", store.location_of(&latest)));
+    decode(&store.get(&latest).await?.ok_or_else(replaced)?).map(Some)
 }

@@ -125,6 +125,7 @@ pub(crate) struct Catalog {
     store: SharedStore,
     /// How far the names of saved relations had got when this node last copied them to the store.
     names_copied_at: AtomicU64,
+    names_not_copied: tokio::sync::Notify,
     pub(crate) relay: Arc<IndexRelay>,
     streams: Arc<Streams>,
     /// By the version of a table's files, and the segments of its sample. A table with a sample shares its own index
@@ -177,6 +178,7 @@ impl Catalog {
             queried_streams: Mutex::default(),
             checks: Checks::default(),
             names_copied_at: AtomicU64::default(),
+            names_not_copied: tokio::sync::Notify::new(),
             sealings: SingleFlight::default(),
             views: Cache::new(CACHED_VIEWS),
             saved_bytes_max,
