@@ -229,5 +229,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_failed_windows.py::send_seconds` and `tests/api/test_views.py::test_running_and_continuous_jobs_keep_the_view_that_they_began_with` closed their windows with one record 60 or 100 s ahead, which is [the misdated record](streams-misdated-last-record-moves-the-front.md) that must not move a watermark. They now send three, with the same demands. Second reader, by reading: as strict. The old ones followed the old manual, which let one distant record move a watermark.
 - `tests/faults/test_store_copies.py`: the pattern of a saved table's expected failure follows that bug's new message. Second reader, by reading: as strict.
 - `tests/faults/test_sealed_tables.py::test_the_migration_keeps_every_row_and_sample` asks again after 3 s. Second reader, by reading: stricter, though that may miss a slow rebuild.
-- The two unit tests of a swapped store moved to `crates/storage/src/streams/tests/swapped_stores.rs`. They gave their faults to an argument that is gone, and now give them to the store's witness. They also demand the error's text. Awaiting a second reader.
-- `tests/audit/streams/halts.py` made `accept-loss` once for all its losses, which was [a bug](streams-one-acceptance-covers-all.md). It now keeps making the file. Awaiting a second reader.
+- The two unit tests of a swapped store moved to `crates/storage/src/streams/tests/swapped_stores.rs`. They gave their faults to an argument that is gone, and now give them to the store's witness. They also demand the error's text. Second reader, by reading: as strict. The file, the checkpoint and the page are each still lost between the write and its check, and a third test covers the trim.
+- `tests/audit/streams/halts.py` made `accept-loss` once for all its losses, which was [a bug](streams-one-acceptance-covers-all.md). It now keeps making the file. Second reader, by reading: as strict, since no check has changed. A node that starts within 0.2 s of another may miss the file, which could fail an audit but not pass one.
