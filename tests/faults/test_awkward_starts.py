@@ -4,6 +4,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +29,13 @@ def etcd(tmp_path):
 def nodes(tmp_path, etcd):
     with Nodes(tmp_path, etcd=etcd.endpoints, store=tmp_path / "store") as nodes:
         yield nodes
+
+
+def save_and_stop(nodes: Nodes, *tables: str) -> Path:
+    """Returns the copy of the tables' names, which nothing is writing any more."""
+    run(nodes.start("a"), *(f"CREATE TABLE {table} AS SELECT 1 AS n" for table in tables))
+    nodes.stop("a")
+    return max(file for file in nodes.folder.glob("store/cluster-*/saved-names/*") if file.name.isdigit())
 
 
 @pytest.mark.parametrize("case", ["unmounted", "control"])
@@ -95,10 +103,8 @@ def test_a_dropped_table_stays_dropped_though_only_the_oldest_folder_is_kept(nod
 
 
 def test_a_drop_is_copied_as_soon_as_the_store_takes_it(nodes, tmp_path, etcd):
-    run(api := nodes.start("a"), "CREATE TABLE goals AS SELECT 1 AS n", "CREATE TABLE doomed AS SELECT 2 AS n")
-    (copies,) = tmp_path.glob("store/cluster-*/saved-names")
-    before = max(copies.iterdir())
-    with away(copies):
+    before, api = save_and_stop(nodes, "goals", "doomed"), nodes.start("a")
+    with away(before.parent):
         api.text("DELETE", "/v1/tables/doomed")
     wait_until(lambda: not before.exists(), "the copy of the names has been replaced")
     assert list(owners(lose_etcd(nodes, etcd))) == ["goals"]
@@ -106,9 +112,8 @@ def test_a_drop_is_copied_as_soon_as_the_store_takes_it(nodes, tmp_path, etcd):
 
 @known_bug("saved-drop-is-confirmed-without-its-copy", match="has come back")
 def test_a_drop_while_the_store_is_away_is_refused_or_outlives_etcd(nodes, tmp_path, etcd):
-    run(api := nodes.start("a"), "CREATE TABLE doomed AS SELECT 2 AS n")
-    (copies,) = tmp_path.glob("store/cluster-*/saved-names")
-    with away(copies):
+    names, api = save_and_stop(nodes, "doomed"), nodes.start("a")
+    with away(names.parent):
         is_dropped = isinstance(answer(api, "DROP TABLE doomed"), list)
         nodes.stop("a")
     etcd.control("del", "", "--from-key")
@@ -116,19 +121,17 @@ def test_a_drop_while_the_store_is_away_is_refused_or_outlives_etcd(nodes, tmp_p
 
 
 def test_damaged_names_stop_no_start_and_are_inherited_once_they_are_restored(nodes, tmp_path, etcd):
-    run(nodes.start("a"), "CREATE TABLE goals AS SELECT 1 AS n")
-    (names,) = tmp_path.glob("store/cluster-*/saved-names/*")
+    names = save_and_stop(nodes, "goals")
     flip_a_bit(names, names.stat().st_size // 2)
-    assert lose_etcd(nodes, etcd), (tmp_path / "a.log").read_text()[-500:]
+    etcd.control("del", "", "--from-key")
+    assert nodes.start("a"), (tmp_path / "a.log").read_text()[-500:]
     nodes.stop("a")
     flip_a_bit(names, names.stat().st_size // 2)
     assert answer(nodes.start("a"), "FROM goals") == [{"n": 1}]
 
 
 def test_a_successor_that_never_got_to_inherit_hides_nothing(nodes, tmp_path, etcd):
-    run(nodes.start("a"), "CREATE TABLE goals AS SELECT 1 AS n")
-    nodes.stop("a")
-    (copies,) = tmp_path.glob("store/cluster-*/saved-names")
+    copies = save_and_stop(nodes, "goals").parent
     aside = copies.rename(tmp_path / "aside")
     etcd.control("del", "", "--from-key")
     nodes.start("a")
