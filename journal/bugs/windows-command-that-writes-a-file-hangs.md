@@ -1,6 +1,6 @@
 # A continuous command that writes to a `--file` is `running` and silent for ever
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -12,4 +12,6 @@ moved. Only its log had the cause. The guide says that such a command fails its 
 **Cause.** Since [a task's folder is checked](programs-lost-folder-drops-records.md), a file that changes at every attempt is a transient failure
 (`on_damage` in `programs/src/shell.rs`). A batch job gives up after eight of those, and a continuous one never does.
 
-**Tried.** Nothing yet.
+**Fix.** A file that is changed, rather than lost, in all three attempts is the command's own failure, which no other node retries.
+
+**Cost.** None known.

@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 from faults.chaos import sandbox
-from support.bugs import known_bug
 from support.machines import Nodes, run_in_sandbox
 from support.small_jobs import commands
 
@@ -13,7 +12,6 @@ PARCELS = 600_000
 
 
 @pytest.mark.parametrize("disk", ["full", "control"])
-@known_bug("programs-full-disk-drops-records", pytest.fail.Exception, "it counted")
 def test_a_pipeline_counts_every_record_or_fails_on_a_full_disk(tmp_path, disk):
     run_in_sandbox(counting_distinct_parcels, tmp_path, disk)
 

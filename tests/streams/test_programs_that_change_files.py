@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.live_stream import record, send, stream
 from support.processes import wait_until
 
@@ -13,7 +13,6 @@ TRIES_MAX = 20
 
 
 @pytest.mark.parametrize("target", [pytest.param("codes.txt", id="in_place"), control("sorted.txt")])
-@known_bug("windows-command-that-writes-a-file-hangs", match="no window and no error")
 def test_a_continuous_command_that_writes_to_its_file_gives_a_window_or_an_error(tmp_path, target):
     (codes := tmp_path / "codes.txt").write_text("south\nnorth\n")
     mapper = f"chmod u+w codes.txt; sort -o {target} codes.txt; grep -F -f {target}"

@@ -55,6 +55,8 @@ pub(super) enum Condition {
     Cleared,
     /// The command made files of its own, and then did not find some file. A cleaner may have taken just that one.
     Incomplete,
+    /// Nothing has gone, but one of the job's files has other bytes.
+    Changed,
     Lost,
 }
 
@@ -98,6 +100,10 @@ impl Scratch {
 }
 
 impl Unpacked {
+    fn has_every_file(&self) -> bool {
+        self.files.iter().all(|(name, ..)| self.folder.path().join(name).exists())
+    }
+
     fn is_intact(&self) -> bool {
         let stamp = |it: &Metadata| (it.ino(), it.len(), it.ctime(), it.ctime_nsec());
         self.files.iter().all(|(name, bytes, written)| {
@@ -121,12 +127,20 @@ impl TaskFolder {
         fs::metadata(self.path()).and_then(|it| it.modified()).ok() != Some(self.prepared_at)
     }
 
+    /// Whether the folder's disk lacks room for one more block.
+    pub(super) fn is_full(&self) -> bool {
+        let written = tempfile::tempfile_in(self.folder.path()).and_then(|mut probe| probe.write_all(&[1; 4096]));
+        written.is_err_and(|error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+    }
+
     pub(super) fn condition(&self) -> Condition {
         let work = self.path();
         let has_links = work.is_dir() && self.unpacked.files.iter().all(|(name, ..)| work.join(name).is_symlink());
-        match self.folder.path().join(CANARY).exists() && self.unpacked.is_intact() {
+        let has_canary = self.folder.path().join(CANARY).exists();
+        match has_canary && self.unpacked.is_intact() {
             true if has_links => Condition::Intact,
             true => Condition::Cleared,
+            false if has_canary && self.unpacked.has_every_file() => Condition::Changed,
             false => Condition::Lost,
         }
     }

@@ -20,7 +20,7 @@ use super::namespaces::Namespaces;
 use super::outages::{self, KeptInput, Outages};
 use super::pairs::{count, count_all};
 use super::process::{LineSink, Process, SHELL, TaskError, TaskIo};
-use super::scratch::{Condition, Scratch};
+use super::scratch::{Condition, Scratch, TaskFolder};
 use super::write_rules::WriteRules;
 
 /// A command that fails this many times on one input fails the job.
@@ -148,8 +148,11 @@ impl Shell {
         if damages.len() < ATTEMPTS as usize {
             return Ok(());
         }
-        if damages.contains(&Condition::Lost) {
-            return Err(Failure::Transient(format!(
+        if damages.contains(&Condition::Lost) || damages.contains(&Condition::Changed) {
+            // No accident rewrites every fresh copy of a file, so another node would do no better.
+            let is_its_own_doing = damages.iter().all(|&damage| damage == Condition::Changed);
+            let kind = if is_its_own_doing { Failure::Permanent } else { Failure::Transient };
+            return Err(kind(format!(
                 "the folder of the {role} `{command}`, or a file that was sent with the job, is deleted or changed each \
                  time that it runs. A command must copy such a file before it writes to it"
             )));
@@ -186,6 +189,10 @@ impl Shell {
         match process.run_task(TaskIo { input, stdout, stderr, timeout, pause: task.pause }) {
             Ok(()) | Err(TaskError::Program(_)) if let Some(damage) = self.damage(&process, task.command) => {
                 return Err(TaskError::Folder(damage));
+            }
+            Ok(()) if !resident && lacked_room(&process.folder, stderr) => {
+                let why = format!("the {} `{}` found no space left on its node's disk", task.role, task.command);
+                return Err(TaskError::Engine(Failure::Transient(why)));
             }
             Ok(())
                 if stderr.has_missed_a_file
@@ -253,6 +260,16 @@ impl Shell {
     }
 }
 
+/// Whether a member of a pipeline may have failed to write a temporary file. Its words alone could be an echo of its input,
+/// and the disk alone may have room again once that file is deleted.
+fn lacked_room(folder: &TaskFolder, stderr: &Stderr) -> bool {
+    match (folder.has_been_used(), stderr.has_lacked_room) {
+        (true, true) => true,
+        (false, false) => false,
+        _ => folder.is_full(),
+    }
+}
+
 struct Discarded;
 
 impl LineSink for Discarded {
@@ -270,6 +287,8 @@ struct Stderr {
     lines_dropped: u64,
     /// Whether any line reports `ENOENT`. Commands run in a fixed locale, so its text is known.
     has_missed_a_file: bool,
+    /// Whether any line reports `ENOSPC` or `EDQUOT`.
+    has_lacked_room: bool,
 }
 
 impl LineSink for Stderr {
@@ -281,6 +300,7 @@ impl LineSink for Stderr {
             count(&mut self.counters, group.as_bytes(), name.as_bytes(), amount);
         } else if !line.starts_with("reporter:status:") {
             self.has_missed_a_file |= line.contains("No such file");
+            self.has_lacked_room |= line.contains("No space left on device") || line.contains("Disk quota exceeded");
             self.bytes += line.len() + 1;
             self.lines.push_back(line.into_owned());
             while let Some(oldest) = self.lines.pop_front_if(|_| self.bytes > LOGGED_BYTES) {
