@@ -251,3 +251,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_postgres_isolation.py::test_a_second_read_sees_what_the_isolation_level_says` let a higher level [be refused](clients-isolation-is-not-given.md) only at `BEGIN`. It also lets the second read fail with `40001`, and still fails on any other rows. Awaiting a second reader.
 - The two unit tests of a swapped store moved to `crates/storage/src/streams/tests/swapped_stores.rs`. They gave their faults to an argument that is gone, and now give them to the store's witness. They also demand the error's text. Second reader, by reading: as strict. The file, the checkpoint and the page are each still lost between the write and its check, and a third test covers the trim.
 - `tests/audit/streams/halts.py` made `accept-loss` once for all its losses, which was [a bug](streams-one-acceptance-covers-all.md). It now keeps making the file. Second reader, by reading: as strict, since no check has changed. A node that starts within 0.2 s of another may miss the file, which could fail an audit but not pass one.
+- `tests/faults/test_damaged_results.py::test_a_damaged_index_is_named_and_adding_the_table_again_mends_it` demanded a refusal where the index [is now made again](tables-damaged-index-is-not-remade.md). It also renames the table's file, so that the index cannot be, and demands the same. Second reader, by reading: as strict, since only the setup changed.
+- `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`, and the two tests of a lost index in `tests/api/test_stored_answers.py`, need an index to stay lost. For the same reason, they also touch or remove the table's files, and demand the same. Second reader, by reading: as strict, since only the setup changed.
