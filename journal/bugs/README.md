@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 74 | 3 |
-| Wrong answers | 309 | 26 |
-| Crashes and hangs | 73 | 17 |
-| Security | 25 | 6 |
-| Other broken promises | 180 | 57 |
-| **All** | 661 | 109 |
+| Lost data | 77 | 3 |
+| Wrong answers | 315 | 26 |
+| Crashes and hangs | 77 | 15 |
+| Security | 26 | 5 |
+| Other broken promises | 185 | 56 |
+| **All** | 680 | 105 |
 
 [The README](../../README.md#known-issues) lists the open ones.
 
@@ -56,13 +56,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
 | [Both nodes of a pair follow one clock that loses time, however far it drifts](streams-drifting-clock-is-followed.md) | fixed | new |
 | [A node of a pair believes its own slow clock, if the store does not tell it the time](streams-earlier-clock-believed-unchecked.md) | fixed | new |
+| [For an hour after an earlier release resumed a stream, a lost batch that is sent again gets 200 and is not stored](streams-earlier-resume-keeps-lost-keys.md) | **open** | new, in `6bb287f8` |
 | [`stream create --from TIME` skips committed messages while a transaction is open](streams-from-a-time-skips-open-transactions.md) | fixed | new, in `6bb287f8` |
 | [After a virtual machine is paused with its clocks, good records are called `future` for up to 10 s](streams-future-after-a-paused-machine.md) | fixed | new |
 | [An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat](streams-heartbeat-lands-in-old-store.md) | fixed | new |
 | [A topic's history that changes from brokers' to producers' timestamps can have good records marked late](streams-history-survey-stops-early.md) | fixed | new, in `6bb287f8` |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
-| [In a load whose records share their times, a last batch that is a few seconds too far ahead makes up to 5 s of the load late](streams-lone-record-after-equal-times.md) | **open** | new, in `6bb287f8` |
+| [In a load whose records share their times, a last batch that is a few seconds too far ahead makes up to 5 s of the load late](streams-lone-record-after-equal-times.md) | fixed | new, in `6bb287f8` |
 | [A lone node with a slow date cuts the retention of a query that ends there to an hour](streams-lone-slow-date-cuts-retention.md) | fixed | new |
 | [A longer lateness makes the rest of a load late](streams-longer-lateness-moves-the-front.md) | fixed | new |
 | [A topic that loses the aborted transaction which was all that it held, and grows again, has records skipped in silence](streams-lost-aborted-start-is-skipped.md) | fixed | new |
@@ -71,6 +72,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
 | [One misdated record before a pause makes the rest of a load late](streams-misdated-last-record-moves-the-front.md) | fixed | new, in `6bb287f8` |
 | [A node that was frozen while its etcd was lost joins the new cluster, and takes a recovered stream's records](streams-node-of-lost-cluster-joins-the-new.md) | fixed | new |
+| [A node that lacks the embedded log makes an empty one, and loses the records that it acknowledges](streams-node-without-the-log-makes-its-own.md) | fixed | new, and never released |
 | [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
 | [One machine's wrong clock outvotes the right ones, if three nodes run on it](streams-one-clock-votes-for-each-node.md) | fixed | new |
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
@@ -94,6 +96,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One wrong date cuts `--retention` to about an hour](streams-wrong-date-cuts-retention.md) | fixed | streams 13b |
 | [A node on an unmounted, empty or old shared store writes records there and trims the log](streams-wrong-shared-store.md) | fixed | streams 4 |
 | [An upload with a malformed record replaces the table of that name](tables-bad-upload-replaces-the-table.md) | fixed | not recorded |
+| [The upgrade changes an upload's records, and drops its warnings](tables-earlier-uploads-change-their-records.md) | fixed | new, in no release |
 | [One value that cannot be cast ends a continuous query, and its windows are then deleted](windows-bad-value-ends-query.md) | fixed | windows 4 |
 | [A service that fails only some calls gives a continuous program's windows errors, for good](windows-flaky-service-fails-windows.md) | fixed | new |
 | [A continuous query ends for good when a table that it joins to is refreshed](windows-joined-table-ends-query.md) | fixed | windows 2, tables 2 |
@@ -128,7 +131,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python stores a masked NumPy array of no dimensions among the datetimes of a column of objects as a time in 1970](clients-masked-array-among-times.md) | fixed | new |
 | [Python alters the mixed values of a categorical column](clients-mixed-categories-are-altered.md) | fixed | new, in `6bb287f8` |
 | [Large integers inside lists and structs are rounded in pandas, and saved as strings by the page](clients-nested-integers.md) | fixed | clients 14, clients 19 |
-| [CSV marks local times as UTC inside structs and maps, and in the web page's download](clients-nested-local-times-are-marked-utc.md) | fixed | new |
+| [CSV marks local times as UTC inside maps, and in the web page's download](clients-nested-local-times-are-marked-utc.md) | **open** | new |
 | [Different maps are sent as the same text, and a struct can lose a field on its way to a client](clients-nested-values-merged.md) | fixed | new |
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |
@@ -210,7 +213,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A Python counter is lost if its amount is a float, or its name has a line break](programs-counter-name-or-amount.md) | fixed | new |
 | [A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`](programs-equal-keys-are-split.md) | fixed | new |
 | [A Python reducer of batches gets whole float keys as a column of integers, and fails on large ones](programs-float-keys-in-batches.md) | fixed | new |
-| [A pipeline's exact answer lacks records if its node's disk is full](programs-full-disk-drops-records.md) | **open** | new |
+| [A pipeline's exact answer lacks records if its node's disk is full](programs-full-disk-drops-records.md) | fixed | new |
 | [Where `ptrace` is forbidden, a killed member of a pipeline shortens an exact answer](programs-killed-member-without-ptrace.md) | fixed | new, in `6bb287f8` |
 | [A command of a pipeline that is killed cuts an exact answer short, unless it is the last](programs-killed-pipeline-member.md) | fixed | new |
 | [A counter is lost if standard error passes through a filter](programs-late-counter-lost.md) | fixed | new |
@@ -223,6 +226,8 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that wakes writes `_SUCCESS` into an output in S3 that its user has taken away](programs-woken-node-marks-an-empty-output.md) | fixed | new |
 | [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
 | [A saved table's part that is damaged before its job ends is sealed as it is](saved-damage-before-the-seal.md) | fixed | what is left of `saved-tables-have-no-checksums` |
+| [A table that is dropped while the store is away comes back, if etcd is lost before the store returns](saved-drop-is-confirmed-without-its-copy.md) | **open** | what is left of `saved-names-are-lost-with-etcd` |
+| [A new cluster inherits dropped tables or a stranger's, or misses its own](saved-inheritance-takes-the-wrong-tables.md) | fixed | new, and never released |
 | [A job is `finished` before its table is saved, and stays so if it never is](saved-job-finishes-before-its-change.md) | fixed | new, in `6bb287f8` |
 | [After a move, a saved table that lacks a file is answered without it](saved-moved-table-lacks-a-file.md) | fixed | new, in `6bb287f8` |
 | [A saved table forgets that a column is JSON or a `HUGEINT`, so `TRY_CAST` gives NULL and a median is rounded](saved-table-forgets-json-and-hugeint.md) | **open** | new |
@@ -343,7 +348,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A batch that takes longer than `--idle` to arrive makes the rest of a load of old records late](streams-slow-upload-taken-for-silence.md) | fixed | new |
 | [A table that is added while a stream or a query of its name is being made hides it](streams-table-races-for-the-name.md) | fixed | new |
 | [An embedded log that can be read but not written makes the rest of a load of old records late](streams-unwritable-log-taken-for-silence.md) | fixed | new |
-| [A stored batch that is sent again after the upgrade can be told that it does not count](streams-upgrade-changes-a-batchs-digest.md) | **open** | new |
+| [A stored batch that is sent again after the upgrade can be told that it does not count](streams-upgrade-changes-a-batchs-digest.md) | fixed | new |
 | [Adding a table again takes in half of a text file that is being written](tables-adding-again-takes-half-a-file.md) | fixed | new, in `6bb287f8` |
 | [Amounts and times that are read as text are ordered by their letters, often with no warning](tables-amounts-are-ordered-as-text.md) | fixed | new, in `6bb287f8` |
 | [Half a line of another user's open text file counts as a record](tables-anothers-open-file-is-whole.md) | fixed | new, in `6bb287f8` |
@@ -362,6 +367,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Adding a table again by a path with `..` drops its options and its stream](tables-dotted-path-drops-options.md) | fixed | new, in `6bb287f8` |
 | [A CSV header such as `depot,2025,2026` counts as a record, with a warning](tables-doubtful-header-counts.md) | fixed | new, in `6bb287f8` |
 | [With `--header first`, the expiry of the first file silently drops a record of the next](tables-expired-header-takes-a-record.md) | **open** | new |
+| [An append of repetitive rows beside an expiry is taken for a compaction](tables-expiry-looks-like-a-compaction.md) | **open** | new, in `6bb287f8` |
 | [One Parquet file of floats rounds the other files' decimals, and so merges long ids](tables-float-file-rounds-decimals.md) | **open** | new |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
 | [A glob reads an Iceberg table's files as plain Parquet, deleted rows and all](tables-glob-steps-around-a-log.md) | fixed | new |
@@ -382,7 +388,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A UUID inside a struct or a list, an `ENUM`, and a categorical duration are read from Parquet as bytes or integers](tables-nested-uuid-and-enum.md) | fixed | new |
 | [An exact answer leaves out files that arrived after `table add`, and does not say so](tables-new-files-unmentioned.md) | fixed | tables 19 |
 | [A file with new rows can be left out as a compaction](tables-new-rows-pass-for-a-compaction.md) | fixed | new, in `6bb287f8` |
-| [An upgrade or a restore changes a CSV table's amounts, once the file that showed its decimal mark has expired](tables-notation-is-forgotten.md) | **open** | new |
+| [An upgrade or a restore changes a CSV table's amounts, once the file that showed its decimal mark has expired](tables-notation-is-forgotten.md) | fixed | new |
 | [A table that was added before the upgrade still believes the Parquet bounds of an unknown writer](tables-old-index-keeps-unknown-bounds.md) | **open** | new, in `6bb287f8` |
 | [One value overrules `--date-format`, or moves a column's other times](tables-one-value-overrules-a-column.md) | fixed | new, in `6bb287f8` |
 | [Partition values that are not UTF-8 are merged into one](tables-partition-bytes-merged.md) | fixed | new |
@@ -400,6 +406,8 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL](tables-text-turns-into-numbers.md) | **open** | new |
 | [Dates such as `30/12/2026`, numbers beside an `NA` or with a decimal comma, and nested JSON are silently text](tables-text-values-compared-as-text.md) | fixed | new |
 | [A CSV file's `Total` line doubles a sum, with a warning](tables-total-line-counts.md) | fixed | new, in `6bb287f8` |
+| [Subtotals, and totals above a closing note, inflate a sum](tables-totals-above-the-last-line-count.md) | **open** | new, in `6bb287f8` |
+| [Totals that are no exact sum count with no warning, and the empty row above totals counts](tables-totals-lose-their-warning.md) | fixed | new, in no release |
 | [Wrong Parquet bounds from a writer that is not known to be bad give a wrong exact answer](tables-unknown-writers-bounds-are-believed.md) | fixed | new, in `6bb287f8` |
 | [A zone that `%Z` cannot resolve makes a column of times text, with no warning](tables-unknown-zone-makes-times-text.md) | fixed | new |
 | [Adding a table again while the store refuses its index forgets a compaction](tables-unreachable-index-forgets-compactions.md) | fixed | new, in `6bb287f8` |
@@ -413,6 +421,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One Parquet file with zoned times moves the hours and days of a table's other files](tables-zoned-file-moves-the-others.md) | fixed | new, in `6bb287f8` |
 | [One new partition folder with an offset moves the other partitions' days, in a time zone](tables-zoned-folder-moves-the-others.md) | **open** | new |
 | [`AT TIME ZONE` shifts the wrong way on a CSV or JSON column whose times end in `Z` or an offset](tables-zoned-text-is-a-local-time.md) | fixed | new |
+| [An upgrade changes a running query's casts to `INTERVAL`, and the maps in its published windows](upgrade-intervals-and-maps-change.md) | fixed | new, and never released |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
 | [A continuous query starts on a joined table that lacks a file, and shows none of its warnings](windows-drop-their-tables-warnings.md) | fixed | new, in `6bb287f8` |
 | [An alert for silence never fires if it counts after `DISTINCT ON` or `unnest`, or groups by `window_start, ROLLUP(…)`](windows-empty-window-loses-its-total.md) | **open** | new |
@@ -439,7 +448,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A running total that is ordered by the event time can silently see only its own window](windows-total-by-event-time-sees-one-window.md) | **open** | new, in `6bb287f8` |
 | [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
 | [A `TUMBLE` or `HOP` in a `WITH` query that nothing reads gives a continuous query the wrong windows, or the wrong stream](windows-unused-call-sets-the-windows.md) | fixed | new |
-| [An upgrade silently restarts a running total, if a subquery is sorted by another function across windows](windows-upgrade-mixes-up-running-totals.md) | **open** | new |
+| [An upgrade silently restarts a running total, if a subquery is sorted by another function across windows](windows-upgrade-mixes-up-running-totals.md) | fixed | new |
 
 ### Crashes and hangs
 
@@ -455,6 +464,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node ended by itself once, 13 s after its start](cluster-node-ends-unexplained.md) | **open** | new, in `6bb287f8` |
 | [A node exits if it cannot start a thread, or starts without its store or while a stream is purged](cluster-nodes-exit-at-a-start.md) | **open** | new, in `6bb287f8` |
 | [An overloaded etcd can stall a large cluster until it is restarted](cluster-overloaded-etcd-stays-so.md) | **open** | new, in `6bb287f8` |
+| [No node starts if an old table has an empty object in S3, its names are damaged, or a revocation cannot be written again](cluster-start-fails-over-what-it-inherits.md) | fixed | new, and never released |
 | [Builds whose table was out of reach kept other tables from getting their samples](estimates-stalled-builds.md) | fixed | samples (by reading) |
 | [A sample of wide rows made a query run out of memory](estimates-wide-rows.md) | fixed | samples 6 |
 | [A rush of queries on a cold table in S3 deadlocks a node until it is restarted](hangs-cold-rush-fills-the-blocking-pool.md) | fixed | new, in `6bb287f8` |
@@ -503,6 +513,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that must restart comes back, if it is told to stop in the last moment before that](security-stop-just-before-a-restart.md) | fixed | new |
 | [Some functions, `unnest`s and long lists take a node's memory or thread in one step](security-underestimated-steps.md) | fixed | security 6, security 16, sql 6, sql 7 |
 | [Clients that do not read their replies hold unlimited memory](security-unread-replies.md) | fixed | security 12 |
+| [A new sink sends nothing for as long as others keep its topic busy](sinks-never-start-on-a-busy-topic.md) | fixed | new |
 | [A sink sends nothing for as long as its node alone cannot reach Kafka](sinks-stay-on-a-cut-off-node.md) | fixed | new |
 | [A correlated subquery fails on an outer column whose type coercion has changed](sql-subquery-reads-a-widened-column.md) | fixed | new |
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
@@ -523,7 +534,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One record of 1970 in a stream's first batch floods an alert with empty windows for days](windows-ancient-record-floods-an-alert.md) | **open** | new, in `6bb287f8` |
 | [A continuous query that runs well live cannot catch up on a backlog](windows-backlog-outgrows-memory.md) | fixed | new |
 | [A continuous program has no windows for as long as one node alone cannot run its only mapper or reducer](windows-command-stays-on-a-cut-off-node.md) | **open** | new |
-| [A continuous command that writes to a `--file` is `running` and silent for ever](windows-command-that-writes-a-file-hangs.md) | **open** | new |
+| [A continuous command that writes to a `--file` is `running` and silent for ever](windows-command-that-writes-a-file-hangs.md) | fixed | new |
 | [A damaged window makes its readers reconnect for ever, with no error](windows-damaged-event-hangs-readers.md) | fixed | new |
 | [One far too early timestamp late in a topic's history holds every earlier window open](windows-early-timestamp-holds-a-history.md) | **open** | new, in `6bb287f8` |
 | [A continuous program ends as "not deterministic" if a chunk that failed in an outage is mapped again](windows-failed-chunk-ends-a-query-on-a-rerun.md) | **open** | new |
@@ -534,7 +545,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An alert that is working off a long silence outlives the drop of its stream](windows-silence-outlives-its-stream.md) | fixed | new |
 | [A continuous query that cannot read its running totals, or a stream's file, is `running` and silent for ever](windows-silent-on-lasting-damage.md) | **open** | new, in `6bb287f8` |
 | [A large window holds up its query for ever beside other continuous queries' joined tables](windows-too-large-waits-for-ever.md) | **open** | new |
-| [An upgrade ends a continuous query that sorts a subquery by a joined column, if that table's file has changed](windows-upgrade-needs-an-uncopied-column.md) | **open** | new |
+| [An upgrade ends a continuous query that sorts a subquery by a joined column, if that table's file has changed](windows-upgrade-needs-an-uncopied-column.md) | fixed | new |
 
 ### Security
 
@@ -554,7 +565,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One analyst's unread answers can fill the shared store](security-no-quota-on-stored-bytes.md) | fixed | security 17 |
 | [Before Linux 6.12, a command that looks for its node can kill it after every restart](security-old-kernels-let-commands-kill-nodes.md) | **open** | security 4 |
 | [One user's open PostgreSQL cursors can take all of a node's memory](security-open-cursors-take-memory.md) | fixed | new |
-| [If `--allow-output` is above the store, an analyst can write among the cluster's own objects](security-output-enters-the-store.md) | **open** | new |
+| [If `--allow-output` is above the store, an analyst can write among the cluster's own objects](security-output-enters-the-store.md) | fixed | new |
 | [An analyst can add rows to a table, by writing an output into its folder](security-output-into-a-table.md) | fixed | security, by reading |
 | [An output named `_SUCCESS` stops everybody's outputs for good](security-output-named-like-the-marker.md) | fixed | security 11 |
 | [One user's PostgreSQL sessions together can take all of a node's memory](security-postgres-sessions-together.md) | fixed | new |
@@ -581,6 +592,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Windows that are printed as CSV do not mention skipped or late records](clients-csv-windows-hide-omissions.md) | fixed | new |
 | [`BINARY` and `WITH HOLD` are accepted for a cursor, and ignored](clients-cursor-options-are-ignored.md) | fixed | new |
 | [A damaged large result is retried for minutes and then blamed on the connection, and a damaged index takes a minute to be named](clients-damaged-result-blames-connection.md) | fixed | tables, seen once |
+| [DuckDB's connector, and the ODBC driver's cursors, are refused](clients-duckdb-and-odbc-are-refused.md) | fixed | new, and never released |
 | [A command whose output is redirected dies at a hang-up without cleaning up](clients-hang-up-unheard.md) | fixed | new |
 | [A reader that resumes a job by its id in capitals gets 409](clients-id-in-capitals-gets-409.md) | fixed | new |
 | [JDBC's `getObject` fails on a column of intervals](clients-jdbc-interval-is-refused.md) | fixed | new |
@@ -704,6 +716,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [Cross joins that fill the heap take a node of 512 MiB to 2 GiB past 1.25 times its `--memory`](security-full-heap-leaves-no-room-for-code.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
+| [A sink whose destination hangs is mostly reported as failing by no node](sinks-passed-on-raise-no-alert.md) | fixed | new |
 | [A sink stalls for ever on a topic whose `max.message.bytes` is below 512 KiB](sinks-small-message-limit-stalls.md) | fixed | new, in `6bb287f8` |
 | [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
 | [`lpad` and `rpad` panic for a constant negative length, if the filling is a column or NULL](sql-constant-negative-padding.md) | fixed | new |
@@ -756,6 +769,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A submit that starts no job stops its stream's retention for an hour](streams-idle-submit-leaves-a-pin.md) | fixed | new, in `6bb287f8` |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
 | [No window closes if a broker's clock is slow and long transactions follow each other](streams-long-transactions-hold-watermark.md) | fixed | new |
+| [A dropped stream's name can never be used again, if Kafka deletes no topics](streams-name-needs-topic-deletion.md) | fixed | new |
 | [A healthy stream stops for good if its topic was compacted and no longer is](streams-once-compacted-topic-stops.md) | fixed | new |
 | [One `accept-loss` accepts every later loss of its stream](streams-one-acceptance-covers-all.md) | fixed | new, in `6bb287f8` |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
@@ -776,6 +790,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A large row group with no counts of its pages is one block, and plain queries run out of memory](tables-large-row-group-is-one-block.md) | **open** | new, in `6bb287f8` |
 | [Text that mixes local times and instants is refused even in UTC](tables-mixed-times-refused-in-utc.md) | fixed | new |
 | [`table add` no longer frees a table from a file that stays open](tables-open-file-cannot-be-added-again.md) | fixed | new, and never released |
+| [A plain record is refused as a header or as totals](tables-plain-records-are-doubted.md) | fixed | new, in no release |
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
 | [Python cannot print a large answer that has a date after the year 9999](tables-python-distant-dates-printed.md) | fixed | new |
 | [Python raises `ArrowInvalid` for a date after the year 9999](tables-python-distant-dates.md) | fixed | tables (seen once) |
@@ -786,7 +801,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A `cluster up` that fails on a port in use still closes the cluster to the old release](upgrade-failed-start-closes-the-cluster.md) | **open** | new |
 | [A stream's `--idle 5s`, a CSV column like `01/02/2024`, and the old `stream list` stop working after an upgrade from format 4](upgrade-format-4-stops-working.md) | **open** | new, in `6bb287f8` |
-| [After the upgrade, an upload with `--decimal-comma` cannot give a column that has decimal points](upgrade-upload-becomes-unreadable.md) | **open** | new |
+| [After the upgrade, an upload with `--decimal-comma` cannot give a column that has decimal points](upgrade-upload-becomes-unreadable.md) | fixed | new |
 | [An alert for silence that holds only at some minutes of the hour is accepted, and never fires](windows-alert-between-the-probes.md) | **open** | new, in `6bb287f8` |
 | [Some alerts that could never fire are accepted](windows-alert-that-cannot-fire.md) | fixed | new, in `6bb287f8` |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |
