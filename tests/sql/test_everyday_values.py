@@ -10,6 +10,7 @@ import re
 import pytest
 
 from support.binary import Firstlight
+from support.bugs import known_bug
 
 TOKYO = {"time_zone": "Asia/Tokyo"}
 
