@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 77 | 3 |
-| Wrong answers | 315 | 26 |
-| Crashes and hangs | 77 | 15 |
+| Wrong answers | 315 | 27 |
+| Crashes and hangs | 77 | 16 |
 | Security | 26 | 5 |
-| Other broken promises | 185 | 56 |
-| **All** | 680 | 105 |
+| Other broken promises | 185 | 57 |
+| **All** | 680 | 108 |
 
 [The README](../../README.md#known-issues) lists the open ones.
 
@@ -211,6 +211,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A program drops records if something deletes only a task's own temporary files](programs-cleaner-drops-records.md) | fixed | new, in `6bb287f8` |
 | [A Python counter is lost after a `print` with no newline](programs-counter-after-print.md) | fixed | tables 27 |
 | [A Python counter is lost if its amount is a float, or its name has a line break](programs-counter-name-or-amount.md) | fixed | new |
+| [A pipeline that discards its errors drops records if its temporary file is deleted, or its disk is full for a moment](programs-discarded-error-hides-a-loss.md) | **open** | new |
 | [A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`](programs-equal-keys-are-split.md) | fixed | new |
 | [A Python reducer of batches gets whole float keys as a column of integers, and fails on large ones](programs-float-keys-in-batches.md) | fixed | new |
 | [A pipeline's exact answer lacks records if its node's disk is full](programs-full-disk-drops-records.md) | fixed | new |
@@ -492,6 +493,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Two jobs can wait an hour for each other's memory on two nodes, after a takeover](memory-jobs-wait-in-a-circle.md) | fixed | new, in `6bb287f8` |
 | [One job's partial results take its coordinator to six times `--memory`, and kill node after node](memory-partial-results-kill-coordinators.md) | fixed | new, in `6bb287f8` |
 | [A job whose output on HDFS has a colon in its name never ends](output-hdfs-invalid-name-hangs.md) | fixed | new |
+| [The upgrade from format 5 can end a continuous Python mapper of batches as "not deterministic"](programs-batches-differ-across-the-upgrade.md) | **open** | new |
 | [A continuous Python mapper of batches ends as "not deterministic" when a chunk is mapped again](programs-batches-differ-on-a-rerun.md) | fixed | new, in `6bb287f8` |
 | [A query with fatal code kills every node that runs it, and a Rust program that hangs keeps its thread](programs-fatal-code-ends-nodes.md) | **open** | new, in `6bb287f8` |
 | [A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail](programs-second-rebuild-hangs.md) | fixed | new |
@@ -802,6 +804,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `cluster up` that fails on a port in use still closes the cluster to the old release](upgrade-failed-start-closes-the-cluster.md) | **open** | new |
 | [A stream's `--idle 5s`, a CSV column like `01/02/2024`, and the old `stream list` stop working after an upgrade from format 4](upgrade-format-4-stops-working.md) | **open** | new, in `6bb287f8` |
 | [After the upgrade, an upload with `--decimal-comma` cannot give a column that has decimal points](upgrade-upload-becomes-unreadable.md) | fixed | new |
+| [After the upgrade, an upload's column is unreadable if its values contradict the upload's `--decimal-comma` or `--date-format`](upgrade-upload-contradicts-its-options.md) | **open** | new |
 | [An alert for silence that holds only at some minutes of the hour is accepted, and never fires](windows-alert-between-the-probes.md) | **open** | new, in `6bb287f8` |
 | [Some alerts that could never fire are accepted](windows-alert-that-cannot-fire.md) | fixed | new, in `6bb287f8` |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |

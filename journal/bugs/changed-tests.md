@@ -229,18 +229,16 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_failed_windows.py::send_seconds` and `tests/api/test_views.py::test_running_and_continuous_jobs_keep_the_view_that_they_began_with` closed their windows with one record 60 or 100 s ahead, which is [the misdated record](streams-misdated-last-record-moves-the-front.md) that must not move a watermark. They now send three, with the same demands. Second reader, by reading: as strict. The old ones followed the old manual, which let one distant record move a watermark.
 - `tests/faults/test_store_copies.py`: the pattern of a saved table's expected failure follows that bug's new message. Second reader, by reading: as strict.
 - `tests/faults/test_sealed_tables.py::test_the_migration_keeps_every_row_and_sample` asks again after 3 s. Second reader, by reading: stricter, though that may miss a slow rebuild.
-- `tests/api/test_views.py::test_a_read_only_transaction_changes_nothing` and `tests/api/test_change_conflicts.py::test_a_begin_that_lacks_its_semicolon_is_refused` began transactions at isolation levels that [were never given](clients-isolation-is-not-given.md), and are now refused. They ask for `READ COMMITTED`, with the same demands. Awaiting a second reader.
-- `tests/sql/test_file_types.py::test_a_parquet_output_keeps_timestamps_that_are_in_seconds` demanded a `Z` on a `TIMESTAMP` in a map's text, which [marked a local time as UTC](clients-nested-local-times-are-marked-utc.md). It demands the same text without it. Awaiting a second reader.
-- `tests/faults/test_upgrades.py::check_tables` no longer demands that a folder's table keeps its version's digest, since the upgrade must index a text table again. Its columns, sizes and sample must still be the same. Awaiting a second reader.
+- `tests/api/test_views.py::test_a_read_only_transaction_changes_nothing` and `tests/api/test_change_conflicts.py::test_a_begin_that_lacks_its_semicolon_is_refused` began transactions at isolation levels that [were never given](clients-isolation-is-not-given.md), and are now refused. They ask for `READ COMMITTED`, with the same demands. Second reader, by reading: as strict.
 - `tests/sql/test_csv.py`: 17 doubtful first lines, and the three that pandas writes, demanded a warning beside a wrong count. They now demand a refusal, and the same count with the option. The line of totals in `test_text_values.py` moved likewise, to `test_csv_footers.py`. Second reader: stricter for these files. The warning that other totals [had lost](tables-totals-lose-their-warning.md) is back.
 - `tests/sql/test_lakes.py`, `test_lake_specs.py`, `test_lake_identities.py` and `tests/faults/test_living_lakes.py` give `newest_metadata` where they add pyiceberg's roots, and demand the same. Second reader, by reading: as strict, and a new test demands the refusal without the option.
 - `tests/faults/test_upgrades.py::check_tables` demanded that every table keeps its version. That is the digest of its index, and the upgrade must index a text table again. Second reader: the first replacement compared no version at all, and was weaker. Now each Parquet and Delta table must keep its version, and the two CSV tables must have exactly that of a new table of the same files and options.
 - `tests/api/test_web_workbench.py::test_a_reload_keeps_the_draft_the_keys_and_the_saved_queries` let a saved query [replace typed SQL unasked](page-loses-typed-sql.md). It now answers yes to the question. Second reader, by reading and running: as strict.
-- `tests/external/test_topic_specs.py::test_a_sink_keeps_within_its_topics_limit` closed its windows with one record 6 s ahead, which is [the misdated record](streams-lone-record-after-equal-times.md) that must not move a watermark. It now sends three, with the same windows, limits and demands. Awaiting a second reader.
-- `tests/streams/test_odd_batches.py::test_a_lone_record_a_few_seconds_ahead_makes_none_of_a_load_late` is skipped if the machine stalls for 5 s before its lone record, since the manual lets event time share such a pause. Awaiting a second reader.
+- `tests/external/test_topic_specs.py::test_a_sink_keeps_within_its_topics_limit` closed its windows with one record 6 s ahead, which is [the misdated record](streams-lone-record-after-equal-times.md) that must not move a watermark. It now sends three, with the same windows, limits and demands. Second reader, by reading: as strict.
+- `tests/streams/test_odd_batches.py::test_a_lone_record_a_few_seconds_ahead_makes_none_of_a_load_late` is skipped if the machine stalls for 5 s before its lone record, since the manual lets event time share such a pause. Second reader, by reading: agreed. The skip is reported, and only a stall that makes the record lawful causes it.
 - `tests/api/test_views.py::test_a_read_only_transaction_changes_nothing` began a transaction as `SERIALIZABLE`, which [was never given](clients-isolation-is-not-given.md), and is now refused. It asks for `READ COMMITTED`, with the same demands. Second reader: as strict.
 - `tests/sql/slt/floats.slt` demanded `0.0` of `least(-0.0, 2)`, which [was the bug](sql-signed-zero-unions-and-hugeints.md). It demands DuckDB's `-0.0`. Second reader: as strict.
-- `tests/api/test_postgres_isolation.py::test_a_second_read_sees_what_the_isolation_level_says` let a higher level [be refused](clients-isolation-is-not-given.md) only at `BEGIN`. It also lets the second read fail with `40001`, and still fails on any other rows. Awaiting a second reader.
+- `tests/api/test_postgres_isolation.py::test_a_second_read_sees_what_the_isolation_level_says` let a higher level [be refused](clients-isolation-is-not-given.md) only at `BEGIN`. It also lets the second read fail with `40001`, and still fails on any other rows. Second reader, by reading: as strict about rows. A refusal was allowed before, and only its moment differs.
 - The two unit tests of a swapped store moved to `crates/storage/src/streams/tests/swapped_stores.rs`. They gave their faults to an argument that is gone, and now give them to the store's witness. They also demand the error's text. Second reader, by reading: as strict. The file, the checkpoint and the page are each still lost between the write and its check, and a third test covers the trim.
 - `tests/audit/streams/halts.py` made `accept-loss` once for all its losses, which was [a bug](streams-one-acceptance-covers-all.md). It now keeps making the file. Second reader, by reading: as strict, since no check has changed. A node that starts within 0.2 s of another may miss the file, which could fail an audit but not pass one.
 - `tests/faults/test_damaged_results.py::test_a_damaged_index_is_named_and_adding_the_table_again_mends_it` demanded a refusal where the index [is now made again](tables-damaged-index-is-not-remade.md). It also renames the table's file, so that the index cannot be, and demands the same. Second reader, by reading: as strict, since only the setup changed.

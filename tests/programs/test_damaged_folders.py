@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.bugs import control
+from support.bugs import control, known_bug
 from support.small_jobs import cluster_in, commands, ending, last_event, submit, write_lines
 
 KEEP = {"keep.txt": "k\n"}
@@ -50,6 +50,15 @@ def test_a_task_whose_own_temporary_file_is_deleted_is_run_again(cluster, tmp_pa
 def test_a_task_is_run_again_if_a_cleaner_takes_only_its_temporary_file(cluster, tmp_path, pattern):
     clean = f"find {cluster.nodes[0].dir / 'programs'} -name '{pattern}' -delete"
     found = int(run(cluster, tmp_path, f"cat > held.tmp; mkdir {tmp_path}/done && {clean}; cat held.tmp | cat"))
+    assert found == 500, f"it counted {found}"
+
+
+@pytest.mark.parametrize("pattern", ["*.tmp", control("*.log")])
+@known_bug("programs-discarded-error-hides-a-loss", match="it counted")
+def test_a_cleaner_costs_no_records_though_the_command_discards_its_errors(cluster, tmp_path, pattern):
+    clean = f"find {cluster.nodes[0].dir / 'programs'} -name '{pattern}' -delete"
+    mapper = f"exec 2>/dev/null; cat > held.tmp; mkdir {tmp_path}/done && {clean}; cat held.tmp | cat"
+    found = int(run(cluster, tmp_path, mapper))
     assert found == 500, f"it counted {found}"
 
 
