@@ -229,7 +229,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_failed_windows.py::send_seconds` and `tests/api/test_views.py::test_running_and_continuous_jobs_keep_the_view_that_they_began_with` closed their windows with one record 60 or 100 s ahead, which is [the misdated record](streams-misdated-last-record-moves-the-front.md) that must not move a watermark. They now send three, with the same demands. Second reader, by reading: as strict. The old ones followed the old manual, which let one distant record move a watermark.
 - `tests/faults/test_store_copies.py`: the pattern of a saved table's expected failure follows that bug's new message. Second reader, by reading: as strict.
 - `tests/faults/test_sealed_tables.py::test_the_migration_keeps_every_row_and_sample` asks again after 3 s. Second reader, by reading: stricter, though that may miss a slow rebuild.
-- `tests/api/test_views.py::test_a_read_only_transaction_changes_nothing` and `tests/api/test_change_conflicts.py::test_a_begin_that_lacks_its_semicolon_is_refused` began transactions at isolation levels that [were never given](clients-isolation-is-not-given.md), and are now refused. They ask for `READ COMMITTED`, with the same demands. Second reader, by reading: as strict.
+- `tests/api/test_views.py::test_a_read_only_transaction_changes_nothing` began a transaction at a level that [was never given](clients-isolation-is-not-given.md), and is now refused. It asks for `READ COMMITTED`, with the same demands. Second reader, by reading: as strict.
 - `tests/sql/test_csv.py`: 17 doubtful first lines, and the three that pandas writes, demanded a warning beside a wrong count. They now demand a refusal, and the same count with the option. The line of totals in `test_text_values.py` moved likewise, to `test_csv_footers.py`. Second reader: stricter for these files. The warning that other totals [had lost](tables-totals-lose-their-warning.md) is back.
 - `tests/sql/test_lakes.py`, `test_lake_specs.py`, `test_lake_identities.py` and `tests/faults/test_living_lakes.py` give `newest_metadata` where they add pyiceberg's roots, and demand the same. Second reader, by reading: as strict, and a new test demands the refusal without the option.
 - `tests/faults/test_upgrades.py::check_tables` demanded that every table keeps its version. That is the digest of its index, and the upgrade must index a text table again. Second reader: the first replacement compared no version at all, and was weaker. Now each Parquet and Delta table must keep its version, and the two CSV tables must have exactly that of a new table of the same files and options.
