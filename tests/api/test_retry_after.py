@@ -1,6 +1,7 @@
 """Python and the web page leave a busy cluster alone for as long as it asks. Their pauses are noted, and not timed."""
 
 import json
+import re
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -9,6 +10,7 @@ import pytest
 from firstlight import nodes
 from support.browser import Tab, running_chromium
 from support.cluster import running_cluster
+from support.processes import wait_until
 
 BUSY = json.dumps({"message": "too busy"})
 
@@ -51,11 +53,18 @@ def test_python_pauses_once_every_node_has_refused(monkeypatch, refusals, is_par
     assert wanted_s in map(int, pauses)
 
 
+POLLS_ENDED = """["tables", "streams", "nodes"].every((path) =>
+    performance.getEntriesByName(`${location.origin}/v1/${path}`).length >= (path === "nodes" ? 2 : 1))"""
+
+
 def test_the_page_pauses_as_asked_and_then_runs_the_query(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, threads=2) as cluster, running_chromium() as browser:
         tab = Tab(browser)
         tab.sign_in(cluster.api)
-        tab.editor.wait_for()
+        # Any other reply clears the banner, so the first polls must have ended, and no later one may be answered.
+        tab.wait_for("There are no tables yet")
+        wait_until(lambda: tab.page.evaluate(POLLS_ENDED), "the first polls have ended")
+        tab.page.route(re.compile("/v1/(tables|streams|nodes)$"), lambda _: None)
         tab.page.evaluate("""() => {
             const real = setTimeout;
             window.setTimeout = (wake, ms) => (ms === 47_000 ? (window.endPause = wake) : real(wake, ms));

@@ -296,7 +296,7 @@ def test_windows_are_shown_with_the_warnings_of_a_joined_table(tab, cluster, tmp
     cluster.add_table("limits_as_text", tmp_path / "limits.csv")
     streams.create(cluster, "joined_in_a_browser")
     seconds = "TUMBLE(joined_in_a_browser, scan_time, INTERVAL '1 second')"
-    tab.run(f"SELECT min(most) FROM {seconds} JOIN limits_as_text USING (depot)")
+    tab.run(f"SELECT min(most::VARCHAR) FROM {seconds} JOIN limits_as_text USING (depot)")
     expect(tab.page.locator(".notice", has_text="about 8")).to_be_visible()
     cluster.run("stream", "drop", "joined_in_a_browser")
     cluster.run("table", "drop", "limits_as_text")

@@ -24,7 +24,7 @@ def test_a_lakes_struct_may_gain_a_member(cluster, tmp_path, kind, added):
     rows = pa.table({"id": [1], "dest": [{"zip": 501}]})
     lake, name = kind(tmp_path, rows.schema), f"{kind.__name__.lower()}{len(added)}"
     lake.append(rows)
-    cluster.add_table(name, lake.root)
+    cluster.add_table(name, lake.root, newest_metadata=kind is Iceberg or None)
     lake.append(pa.table({"id": [2], "dest": [{"zip": 502} | added]}))
     answer = cluster.api.run(f"SELECT dest.zip AS zip FROM {name} ORDER BY id")[-1]
     assert answer["rows"] == [{"zip": 501}, {"zip": 502}]

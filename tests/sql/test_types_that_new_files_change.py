@@ -26,7 +26,7 @@ def assert_stays(cluster, sql: str, rows: list[dict], **options) -> None:
 @pytest.mark.parametrize("kg", [control("8"), pytest.param('"heavy"', id="text")])
 @known_bug("tables-member-turns-into-text", match="changed in silence")
 def test_a_new_json_file_does_not_turn_a_member_into_text(cluster, tmp_path, kg):
-    sql = "SELECT max(box.kg) AS kg FROM boxes WHERE id < 3"
+    sql = "SELECT box.kg AS kg FROM boxes WHERE id = 2"
     (tmp_path / "a.jsonl").write_text('{"id": 1, "box": {"kg": 9}}\n{"id": 2, "box": {"kg": 10}}\n')
     cluster.add_table("boxes", tmp_path)
     assert exact(cluster, sql) == [{"kg": 10}]

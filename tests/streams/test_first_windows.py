@@ -12,7 +12,7 @@ from support.live_stream import SECONDS, eventually, record, send, state, stream
 from support.watching import ALERT, seconds_of
 
 FIRST_S = 1_000_000_000
-JOIN = f"SELECT min(kg) AS kg FROM {SECONDS} JOIN depots USING (code)"
+JOIN = f"SELECT min(kg::VARCHAR) AS kg FROM {SECONDS} JOIN depots USING (code)"
 
 
 @pytest.mark.parametrize(("earlier", "first"), [(range(10), 12), ((), 20)], ids=["after_the_first_record", "control"])
@@ -62,5 +62,5 @@ def test_the_table_of_windows_has_the_warnings_of_the_joined_table(tmp_path, tab
         job = cluster.api.submit(JOIN, name="least")
         send(cluster, record(FIRST_S, code="a"))
         assert scans.windows(cluster.api, job, 1, 60)[0]
-        final = cluster.sql(f'SELECT min(kg) FROM "{table}"')[-1]
+        final = cluster.sql(f'SELECT min(kg::VARCHAR) FROM "{table}"')[-1]
         assert "about 8" in str(final.get("warnings")), "no warning"

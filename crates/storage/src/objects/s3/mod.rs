@@ -182,11 +182,17 @@ impl GatedClient {
                 redirect(&mut request, &self.route.servers[server])
                     .map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
             }
-            let (head, body) = self.client.execute(request).await?.into_parts();
+            let signed = time_of_signature(&request);
+            let (mut head, body) = self.client.execute(request).await?.into_parts();
             let body = body.bytes().await?;
             standing::note_reply(head.status, &body);
-            is_passing_trouble =
-                may_pass(head.status, &body) || is_refused_for_clock(head.status, &head.headers, &body);
+            let is_mistimed = is_refused_for_clock(head.status, &head.headers, &body);
+            if is_mistimed && signed.is_some_and(|signed| (Utc::now() - signed).abs() > TimeDelta::minutes(10)) {
+                // The clock has been set since. A repeat would have the same signature, so the caller must make a new request.
+                head.status = StatusCode::SERVICE_UNAVAILABLE;
+            } else {
+                is_passing_trouble = is_mistimed || may_pass(head.status, &body);
+            }
             Ok(HttpResponse::from_parts(head, if is_listing { odd_keys::escape_listing(body) } else { body }.into()))
         };
         let reply: Reply = exchange.await;
@@ -213,6 +219,11 @@ fn redirect(request: &mut HttpRequest, server: &Url) -> Result<(), Box<dyn Error
 
 fn is_listing(request: &HttpRequest) -> bool {
     request.uri().query().is_some_and(|query| query.contains("list-type="))
+}
+
+fn time_of_signature(request: &HttpRequest) -> Option<DateTime<Utc>> {
+    let stamp = request.headers().get("x-amz-date")?.to_str().ok()?;
+    Some(chrono::NaiveDateTime::parse_from_str(stamp, "%Y%m%dT%H%M%SZ").ok()?.and_utc())
 }
 
 /// Whether a reply reports a trouble that may pass.
