@@ -22,6 +22,7 @@
 pub(crate) mod blobs;
 pub(crate) mod catalog;
 pub(crate) mod clock;
+mod fresh_reads;
 pub(crate) mod health;
 pub(crate) mod lifecycle;
 mod lingering;

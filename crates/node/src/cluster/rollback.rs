@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stored::{RecordReader, encode};
-use firstlight_storage::meta::{MetaStore, Put, Version};
+use firstlight_storage::meta::{Entry, MetaStore, Put, Version};
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::shared::{SharedStore, Witness};
 use futures::TryFutureExt;
@@ -35,6 +35,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::cluster::fresh_reads::FreshReads;
 use crate::cluster::membership::Membership;
 use crate::cluster::starting::retry_step;
 
@@ -82,6 +83,8 @@ pub(crate) struct RollbackDetector {
     store: SharedStore,
     cluster_id: u64,
     known: Arc<Mutex<Known>>,
+    /// A recovery may check thousands of writes and absences at once.
+    record: Arc<FreshReads>,
 }
 
 impl std::fmt::Debug for RollbackDetector {
@@ -122,8 +125,13 @@ impl RollbackDetector {
         if cluster.marked.is_none() && !retry_step(meta, || store.list(MARKERS)).await?.is_empty() {
             retry_step(meta, || store.write_identity(name)).await?;
         }
-        let detector =
-            RollbackDetector { meta: meta.clone(), store: store.identified(), cluster_id, known: Arc::default() };
+        let detector = RollbackDetector {
+            meta: meta.clone(),
+            store: store.identified(),
+            cluster_id,
+            known: Arc::default(),
+            record: FreshReads::new(meta.clone(), CLUSTER_KEY),
+        };
         retry_step(meta, || detector.store.check_identity().and_then(|()| detector.check())).await?;
         Ok(detector)
     }
@@ -232,7 +240,7 @@ impl RollbackDetector {
         loop {
             let markers = self.store.list(MARKERS).await?;
             let lost = || self.meta.report_rollback("it has lost the cluster's id");
-            let cluster = read(&self.meta).await?.ok_or_else(lost)?;
+            let cluster = parse(self.record.get().await?)?.ok_or_else(lost)?;
             if cluster.record.id != self.cluster_id {
                 return Err(self.meta.report_other_cluster());
             }
@@ -321,7 +329,11 @@ fn first_markers(markers: &[String]) -> impl Iterator<Item = u64> {
 }
 
 async fn read(meta: &MetaStore) -> Result<Option<StoredCluster>, Failure> {
-    let Some(entry) = meta.get(CLUSTER_KEY).await? else { return Ok(None) };
+    parse(meta.get(CLUSTER_KEY).await?)
+}
+
+fn parse(stored: Option<Entry>) -> Result<Option<StoredCluster>, Failure> {
+    let Some(entry) = stored else { return Ok(None) };
     let mut reader = RecordReader::open(&entry.value)?;
     let cluster = StoredCluster {
         record: reader.take()?,
