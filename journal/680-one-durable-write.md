@@ -30,5 +30,5 @@ heartbeat later. Trims now wait for that.
 
 ## Costs
 
-None was measured. A write to a folder reads one key of the metadata store. These reads are not shared among writers: a shared one holds a lock across an await, and a
-reader whose client is slow could hold up every write. A write to an object store costs what it did.
+None was measured. A write to a folder reads one key of the metadata store. These reads were not shared at first, lest a slow caller hold up every write. That
+[loaded etcd in a recovery](bugs/store-checks-swamp-etcd.md), so they are shared, and run in tasks of their own. A write to an object store costs what it did.

@@ -332,3 +332,5 @@ files that have since moved, and targets such as `make bench-faults`, which is n
 [What the first fixes of `6bb287f8` cost](670-what-the-first-fixes-cost.md) compares the two builds.
 
 [Clocks that cannot keep a record out of its window](685-clocks-that-cannot-lose-a-record.md), and [whose key it is, and for how long](686-whose-key-and-for-how-long.md), are about ingest.
+
+[What the root fixes cost](720-what-the-root-fixes-cost.md) repeats the comparison with `6bb287f8`.

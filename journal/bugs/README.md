@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 77 | 3 |
-| Wrong answers | 315 | 27 |
-| Crashes and hangs | 77 | 16 |
+| Wrong answers | 315 | 29 |
+| Crashes and hangs | 77 | 17 |
 | Security | 26 | 5 |
-| Other broken promises | 185 | 57 |
-| **All** | 680 | 108 |
+| Other broken promises | 187 | 60 |
+| **All** | 682 | 114 |
 
 [The README](../../README.md#known-issues) lists the open ones.
 
@@ -344,6 +344,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A stream of format 4 that is recovered before its migration is never sealed, so damage to its files goes unseen](streams-recovered-before-sealing.md) | fixed | new, in `6bb287f8` |
 | [The 30 s of refusals after a long freeze make the rest of a load of old records late](streams-refusals-after-freeze-taken-for-silence.md) | fixed | new |
 | [A send that is repeated after `--add-columns` counts twice, or gets 409](streams-resend-after-new-columns.md) | fixed | new, in `6bb287f8` |
+| [A resend calls its stored records rejected, if the batch was acknowledged just before `--add-columns`](streams-resend-calls-stored-records-rejected.md) | **open** | new |
 | [A resent batch counts twice if a stopped stream's log lost it after it was salvaged](streams-salvaged-key-is-forgotten.md) | fixed | new |
 | [One broker with a slow clock makes good records of an existing topic `future`](streams-slow-broker-makes-records-future.md) | fixed | new |
 | [A batch that takes longer than `--idle` to arrive makes the rest of a load of old records late](streams-slow-upload-taken-for-silence.md) | fixed | new |
@@ -394,6 +395,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One value overrules `--date-format`, or moves a column's other times](tables-one-value-overrules-a-column.md) | fixed | new, in `6bb287f8` |
 | [Partition values that are not UTF-8 are merged into one](tables-partition-bytes-merged.md) | fixed | new |
 | [A pipe is read as an empty file](tables-pipe-read-as-empty.md) | fixed | tables 13 |
+| [A text file that is rewritten at the same size is read with its old contents' decimal mark and order of dates](tables-rewrite-of-one-size-keeps-its-notation.md) | **open** | new |
 | [A JSONL file that is written again in place can be left out with no warning](tables-rewritten-jsonl-is-dropped.md) | fixed | new, in `6bb287f8` |
 | [A CSV row of only NULLs is dropped, even from Firstlight's own `--output`](tables-row-of-nulls-is-dropped.md) | fixed | new, in `6bb287f8` |
 | [Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both](tables-saved-table-continues-a-history.md) | **open** | new |
@@ -495,6 +497,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A job whose output on HDFS has a colon in its name never ends](output-hdfs-invalid-name-hangs.md) | fixed | new |
 | [The upgrade from format 5 can end a continuous Python mapper of batches as "not deterministic"](programs-batches-differ-across-the-upgrade.md) | **open** | new |
 | [A continuous Python mapper of batches ends as "not deterministic" when a chunk is mapped again](programs-batches-differ-on-a-rerun.md) | fixed | new, in `6bb287f8` |
+| [One record that says "No space left on device" can stop a continuous command for ever](programs-echoed-words-pass-for-a-full-disk.md) | **open** | new |
 | [A query with fatal code kills every node that runs it, and a Rust program that hangs keeps its thread](programs-fatal-code-ends-nodes.md) | **open** | new, in `6bb287f8` |
 | [A program that is not deterministic can, rarely, hang when a reducer is rebuilt, where it should fail](programs-second-rebuild-hangs.md) | fixed | new |
 | [A hundred bytes of constants wedge or kill a node while the query is planned](security-constant-folding.md) | fixed | security 3 |
@@ -596,6 +599,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A damaged large result is retried for minutes and then blamed on the connection, and a damaged index takes a minute to be named](clients-damaged-result-blames-connection.md) | fixed | tables, seen once |
 | [DuckDB's connector, and the ODBC driver's cursors, are refused](clients-duckdb-and-odbc-are-refused.md) | fixed | new, and never released |
 | [A command whose output is redirected dies at a hang-up without cleaning up](clients-hang-up-unheard.md) | fixed | new |
+| [A cursor `WITH HOLD` outlives a rollback of its `DECLARE` to a savepoint, and a second `DECLARE` silently replaces one](clients-held-cursor-is-replaced-or-kept.md) | **open** | new |
 | [A reader that resumes a job by its id in capitals gets 409](clients-id-in-capitals-gets-409.md) | fixed | new |
 | [JDBC's `getObject` fails on a column of intervals](clients-jdbc-interval-is-refused.md) | fixed | new |
 | [A long run of short bad lines stops a send, and stops it again at every resume](clients-many-bad-lines.md) | fixed | new |
@@ -762,6 +766,8 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [While a symbolic link to the shared folder is away, a query of a stream's table fails](store-absent-link-fails-a-streams-query.md) | fixed | new |
 | [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |
 | [An accepted copy's unlisted file is taken back though its rows are damaged, and the table's queries fail](store-accepted-copy-takes-damaged-file.md) | fixed | new |
+| [A large recovery sends etcd a read for each write or missing checkpoint](store-checks-swamp-etcd.md) | fixed | new |
+| [After a node's clock is set right, its requests to S3 wait for up to a minute](store-stale-signature-is-repeated.md) | fixed | new |
 | [A topic whose Avro schema is a union of records has all its messages rejected](streams-avro-union-is-rejected.md) | fixed | new, in `6bb287f8` |
 | [A healthy stream on a compacted Avro topic stops after the upgrade](streams-compacted-avro-stops-after-an-upgrade.md) | fixed | new |
 | [A stream on a compacted topic reads nothing while a file of its table is missing](streams-compacted-topic-waits-for-table.md) | fixed | new |
@@ -803,8 +809,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A `cluster up` that fails on a port in use still closes the cluster to the old release](upgrade-failed-start-closes-the-cluster.md) | **open** | new |
 | [A stream's `--idle 5s`, a CSV column like `01/02/2024`, and the old `stream list` stop working after an upgrade from format 4](upgrade-format-4-stops-working.md) | **open** | new, in `6bb287f8` |
+| [The upgrade silently changes the times, and their type, in an upload whose `--date-format` has `%Z` or `%f`](upgrade-moves-an-uploads-times.md) | **open** | new |
 | [After the upgrade, an upload with `--decimal-comma` cannot give a column that has decimal points](upgrade-upload-becomes-unreadable.md) | fixed | new |
 | [After the upgrade, an upload's column is unreadable if its values contradict the upload's `--decimal-comma` or `--date-format`](upgrade-upload-contradicts-its-options.md) | **open** | new |
+| [An earlier release's upload becomes unreadable, or gets other rows, if its index or etcd is lost](upgrade-upload-needs-its-old-index.md) | **open** | new |
 | [An alert for silence that holds only at some minutes of the hour is accepted, and never fires](windows-alert-between-the-probes.md) | **open** | new, in `6bb287f8` |
 | [Some alerts that could never fire are accepted](windows-alert-that-cannot-fire.md) | fixed | new, in `6bb287f8` |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |

@@ -12,4 +12,4 @@ error, through some 100 tries. A batch job gives up after 8. With other words, o
 **Cause.** `lacked_room` (`programs/src/shell.rs`) believes those words on standard error whenever the command has made a file in its folder. The failure is transient,
 and a continuous job retries that without limit.
 
-**Tried.** Nothing yet.
+**Tried.** Nothing yet. [The fix that causes it](programs-full-disk-drops-records.md) stays, since the wrong answer was worse.

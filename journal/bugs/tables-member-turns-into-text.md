@@ -10,4 +10,4 @@
 
 **Cause.** `refuse_other_reading` in `tables/source/folder.rs` compares only the types of whole columns. (By reading.)
 
-**Tried.** Nothing yet.
+**Tried.** Ordering such a member is now refused. Its type still changes in silence.

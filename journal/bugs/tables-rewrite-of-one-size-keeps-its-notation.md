@@ -13,4 +13,4 @@ After `25/01/2026`, a rewrite's `02/01/2026` is silently 2 January, where `6bb28
 **Cause.** Since [a related fix](tables-notation-is-forgotten.md), `earlier_notations` takes a file with its old path and size for a restored one, unless a value contradicts that.
 It does not compare the contents.
 
-**Tried.** Nothing yet.
+**Tried.** Nothing yet. That fix stays, since without it any upgrade or restore could change the numbers of unchanged files.
