@@ -6,8 +6,8 @@
 | Wrong answers | 315 | 29 |
 | Crashes and hangs | 77 | 17 |
 | Security | 26 | 5 |
-| Other broken promises | 187 | 60 |
-| **All** | 682 | 114 |
+| Other broken promises | 187 | 61 |
+| **All** | 682 | 115 |
 
 [The README](../../README.md#known-issues) lists the open ones.
 
@@ -767,6 +767,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |
 | [An accepted copy's unlisted file is taken back though its rows are damaged, and the table's queries fail](store-accepted-copy-takes-damaged-file.md) | fixed | new |
 | [A large recovery sends etcd a read for each write or missing checkpoint](store-checks-swamp-etcd.md) | fixed | new |
+| [A request for an object's size that spans the setting of a node's clock is reported as denied](store-stale-head-is-called-denied.md) | **open** | new |
 | [After a node's clock is set right, its requests to S3 wait for up to a minute](store-stale-signature-is-repeated.md) | fixed | new |
 | [A topic whose Avro schema is a union of records has all its messages rejected](streams-avro-union-is-rejected.md) | fixed | new, in `6bb287f8` |
 | [A healthy stream on a compacted Avro topic stops after the upgrade](streams-compacted-avro-stops-after-an-upgrade.md) | fixed | new |

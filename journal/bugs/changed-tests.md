@@ -243,5 +243,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/audit/streams/halts.py` made `accept-loss` once for all its losses, which was [a bug](streams-one-acceptance-covers-all.md). It now keeps making the file. Second reader, by reading: as strict, since no check has changed. A node that starts within 0.2 s of another may miss the file, which could fail an audit but not pass one.
 - `tests/faults/test_damaged_results.py::test_a_damaged_index_is_named_and_adding_the_table_again_mends_it` demanded a refusal where the index [is now made again](tables-damaged-index-is-not-remade.md). It also renames the table's file, so that the index cannot be, and demands the same. Second reader, by reading: as strict, since only the setup changed.
 - `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`, and the two tests of a lost index in `tests/api/test_stored_answers.py`, need an index to stay lost. For the same reason, they also touch or remove the table's files, and demand the same. Second reader, by reading: as strict, since only the setup changed.
-- Two tests in `tests/streams/test_first_windows.py`, and `tests/api/test_web.py::test_windows_are_shown_with_the_warnings_of_a_joined_table`, took the `min` of amounts that are text, which [is now refused](tables-amounts-are-ordered-as-text.md). They cast it, and demand the same warnings. For that reason too, the test of [a member that turns into text](tables-member-turns-into-text.md) selects the member, not its `max`. The test of a lake's struct gives `newest_metadata`. Awaiting a second reader.
-- `tests/api/test_retry_after.py::test_the_page_pauses_as_asked_and_then_runs_the_query` missed its banner once, since any other reply clears it. It lets the page's first polls end, holds the later ones, and demands the same. Awaiting a second reader.
+- Two tests in `tests/streams/test_first_windows.py`, and `tests/api/test_web.py::test_windows_are_shown_with_the_warnings_of_a_joined_table`, took the `min` of amounts that are text, which [is now refused](tables-amounts-are-ordered-as-text.md). They cast it, and demand the same warnings. For that reason too, the test of [a member that turns into text](tables-member-turns-into-text.md) selects the member, not its `max`. The test of a lake's struct gives `newest_metadata`. Second reader, by reading: as strict.
+- `tests/api/test_retry_after.py::test_the_page_pauses_as_asked_and_then_runs_the_query` missed its banner once, since any other reply clears it. It lets the page's first polls end, holds the later ones, and demands the same. Second reader, by reading: as strict.
