@@ -45,7 +45,7 @@ def run_round(folder: Path, random: Random) -> int:
         old_format, early, logs = checks.stored_format(folder), 0, [folder / f"{name}.log" for name in NAMES]
         for _ in range(WAVES):
             strike_starting_nodes(nodes, old_format, random)
-            early += not any("format 6 is complete" in log.read_text() for log in logs)
+            early += not any("format 7 is complete" in log.read_text() for log in logs)
         with ThreadPoolExecutor() as pool:
             apis = list(pool.map(nodes.start, NAMES))
         checks.check_tables(random.choice(apis), told, sampled_again="csv_parcels")

@@ -68,7 +68,7 @@ def test_a_cluster_that_96875c7_stopped_hands_over_each_record_and_window_once(t
 
 def finish_upgrade(nodes: Nodes) -> None:
     nodes.start("a")
-    wait_until(lambda: "format 6 is complete" in (nodes.folder / "a.log").read_text(), "the upgrade is complete")
+    wait_until(lambda: "format 7 is complete" in (nodes.folder / "a.log").read_text(), "the upgrade is complete")
     nodes.stop("a")
 
 

@@ -31,7 +31,7 @@ def file_of(nodes: Nodes, table: str) -> Path:
 
 def start_upgraded(nodes: Nodes) -> Api:
     api = nodes.start("a")
-    wait_until(lambda: "format 6 is complete" in (nodes.folder / "a.log").read_text(), "the upgrade is complete")
+    wait_until(lambda: "format 7 is complete" in (nodes.folder / "a.log").read_text(), "the upgrade is complete")
     return api
 
 

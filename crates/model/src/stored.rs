@@ -7,8 +7,8 @@
 //!
 //! | Change | What to write |
 //! | --- | --- |
-//! | A new field | `#[serde(deserialize_with = "stored::since::<6, _, _>")]` |
-//! | A field of a new type | `#[serde(deserialize_with = "stored::changed::<6, Earlier, _, _>")]`, and `From<Earlier>` |
+//! | A new field | `#[serde(deserialize_with = "stored::since::<7, _, _>")]` |
+//! | A field of a new type | `#[serde(deserialize_with = "stored::changed::<7, Earlier, _, _>")]`, and `From<Earlier>` |
 //! | A new variant | Nothing, if it is the last |
 //!
 //! The number is that of a format which no release has written yet. Old records are converted as they are read, and not
@@ -25,7 +25,7 @@ use crate::Failure;
 
 /// The format that this build writes. Raise it in any release that changes what is stored, and keep a fixture of the
 /// release before (`tests/faults/stopped_cluster.py`).
-pub const FORMAT: u8 = 6;
+pub const FORMAT: u8 = 7;
 
 /// The oldest format that this build reads, and the only one whose records have no header.
 pub const OLDEST_FORMAT: u8 = 4;
