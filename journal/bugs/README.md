@@ -9,7 +9,7 @@
 | Other broken promises | 187 | 61 |
 | **All** | 682 | 115 |
 
-[The README](../../README.md#known-issues) lists the open ones.
+[The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
 ## Every bug
 
