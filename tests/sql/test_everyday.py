@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from sql.fuzz.trial import ValueOracle
+from sql.fuzz.judge import ValueOracle
 from support import data
 from support.events import estimates
 from support.pause_points import between_cuts

@@ -1,12 +1,14 @@
 """A fixed set of the random queries in `fuzz`. `make fuzz` runs more."""
 
+import multiprocessing
 from functools import partial
 
 import pytest
 
 from sql.fuzz import joins, windows
 from sql.fuzz.grammar import expand
-from sql.fuzz.trial import Outcome, run_seed
+from sql.fuzz.judge import Judge
+from sql.fuzz.trial import Outcome, events_of, run_seed
 from support import column_cache
 from support.cluster import running_cluster
 
@@ -64,3 +66,15 @@ def test_random_queries_agree_with_duckdb_from_the_cache_of_columns(firstlight, 
     with running_cluster(firstlight, tmp_path, nodes=2, threads=2, memory=memory) as cluster:
         assert_agreed(list(run_seed(cluster, tmp_path / "tables", seed, QUERIES, nested)))
         assert column_cache.hits(node.api for node in cluster.nodes) > QUERIES
+
+
+def test_a_query_on_which_duckdb_dies_is_reported_and_the_next_is_judged(cluster_on):
+    sql = "SELECT 1 AS n"
+    events = events_of(cluster_on("embedded"), sql)
+    others = set(multiprocessing.active_children())
+    with Judge({}) as judge:
+        assert judge.judge(sql, events).verdict == "agreed"
+        (child,) = set(multiprocessing.active_children()) - others
+        child.kill()
+        assert judge.judge(sql, events).verdict == "crashed"
+        assert judge.judge(sql, events).verdict == "agreed"

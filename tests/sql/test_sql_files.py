@@ -14,7 +14,8 @@ import duckdb
 import pyarrow.parquet as pq
 import pytest
 
-from sql.fuzz.trial import ValueOracle, events_of
+from sql.fuzz.judge import ValueOracle
+from sql.fuzz.trial import events_of
 from support.cluster import Cluster
 from support.tables import Table, Tables
 

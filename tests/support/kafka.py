@@ -76,23 +76,24 @@ class Kafka:
         return Producer({"bootstrap.servers": self.addresses, "enable.idempotence": True} | QUIET | settings)
 
     def create_topic(self, name: str, partitions: int, replicas: int = 3, config: dict[str, str] | None = None) -> None:
-        admin = self.admin()
-        admin.create_topics([NewTopic(name, partitions, replicas, config=config or {})])[name].result()
+        with self.admin() as admin:
+            admin.create_topics([NewTopic(name, partitions, replicas, config=config or {})])[name].result()
         wait_until(self.is_whole, f"every broker has {name}")
 
     def offsets(self, which: OffsetSpec) -> dict[tuple[str, int], int]:
         """The offsets, by topic and partition."""
-        admin = self.admin()
-        topics = admin.list_topics().topics
-        asked = {TopicPartition(name, number): which for name, it in topics.items() for number in it.partitions}
-        return {(it.topic, it.partition): found.result().offset for it, found in admin.list_offsets(asked).items()}
+        with self.admin() as admin:
+            topics = admin.list_topics().topics
+            asked = {TopicPartition(name, number): which for name, it in topics.items() for number in it.partitions}
+            return {(it.topic, it.partition): found.result().offset for it, found in admin.list_offsets(asked).items()}
 
     def is_whole(self) -> bool:
         """Whether every broker is up, and has caught up."""
         for broker in self.brokers:
             assert broker.process.poll() is None, f"a broker has exited:\n{(broker.folder / 'log').read_text()[-3000:]}"
         try:
-            found = self.admin().list_topics(timeout=2)
+            with self.admin() as admin:
+                found = admin.list_topics(timeout=2)
         except KafkaException:
             return False
         partitions = [partition for topic in found.topics.values() for partition in topic.partitions.values()]

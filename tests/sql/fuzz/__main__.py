@@ -9,6 +9,7 @@ from pathlib import Path
 
 from sql.fuzz import joins, windows
 from sql.fuzz.grammar import expand
+from sql.fuzz.judge import VERDICTS
 from sql.fuzz.trial import run_seed
 from support import column_cache
 from support.binary import RELEASE_BUILD, Firstlight
@@ -32,7 +33,7 @@ def main() -> int:
     parser.add_argument("--groups", const=groups, help="try windows and grouping sets over groups", **writer)
     parser.add_argument("--reused", const=reused, help="try repeated WITH queries, guards and months", **writer)
     parser.add_argument("--cached", action="store_true", help="give the nodes enough memory for a cache of columns")
-    parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
+    parser.add_argument("--show", nargs="+", default=["wrong", "crashed"], choices=VERDICTS)
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)
     parser.add_argument("--keep", type=Path, help="a new folder in which to leave each seed's tables")
     arguments = parser.parse_args()

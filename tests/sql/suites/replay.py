@@ -17,7 +17,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from sql.fuzz.trial import BUGS
+from sql.fuzz.judge import BUGS
 from sql.suites.records import Statement, statements
 from sql.suites.values import read_json, same_rows
 from support.api import Api, RefusedError
