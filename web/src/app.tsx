@@ -5,6 +5,7 @@
 import { effect, signal } from "@preact/signals";
 import { render } from "preact";
 import { followOtherTabs, holder, members, node, outage, signIn, signOutOfEveryTab, storedToken } from "./api/cluster";
+import { isUnsaved } from "./draft";
 import { ClusterPage } from "./pages/Cluster";
 import { JobsPage } from "./pages/Jobs";
 import { QueryPage, watch } from "./pages/Query";
@@ -28,6 +29,11 @@ function toggleTheme() {
   const { style } = document.documentElement;
   const isDark = style.colorScheme ? style.colorScheme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
   localStorage.setItem("theme", (style.colorScheme = isDark ? "light" : "dark"));
+}
+
+function signOut() {
+  if (!isUnsaved() || confirm("Sign out, and lose the SQL that you typed? It has been neither run nor saved."))
+    signOutOfEveryTab();
 }
 
 function App() {
@@ -68,7 +74,7 @@ function App() {
         </span>
         <span title={holder.value.role}>{holder.value.user}</span>
         <button class="plain theme" aria-label="Light or dark" title="Light or dark" onClick={toggleTheme} />
-        <button class="plain" onClick={signOutOfEveryTab}>
+        <button class="plain" onClick={signOut}>
           Sign out
         </button>
       </header>

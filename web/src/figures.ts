@@ -30,8 +30,11 @@ export function roughly(value: number) {
   return inUnits(Math.round(value / 10 ** place), place);
 }
 
-/** Floats that all end within this many places were rounded on purpose. */
-const ROUNDED_PLACES_MAX = 8;
+/** Floats that all end within this many places, and this many digits in all, were rounded on purpose. */
+const [ROUNDED_PLACES_MAX, ROUNDED_DIGITS_MAX] = [8, 14];
+
+const looksRounded = (size: number) =>
+  Number(size.toFixed(ROUNDED_PLACES_MAX)) === size && Number(size.toPrecision(ROUNDED_DIGITS_MAX)) === size;
 
 /** The places for a column of floats: all, if they were rounded. Else those that show four digits of its median, or two. */
 export function placesFor(values: number[]) {
@@ -39,8 +42,7 @@ export function placesFor(values: number[]) {
     .filter((value) => value !== 0)
     .map(Math.abs)
     .sort((a, b) => a - b);
-  const isRounded = sizes.every((size) => size < 1e6 && Number(size.toFixed(ROUNDED_PLACES_MAX)) === size);
-  const most = isRounded
+  const most = sizes.every(looksRounded)
     ? ROUNDED_PLACES_MAX
     : Math.min(Math.max(3 - Math.floor(Math.log10(sizes[sizes.length >> 1] ?? 1)), 2), 12);
   let places = 0;
@@ -51,6 +53,8 @@ export function placesFor(values: number[]) {
 /** A float to so many places, unless it is too small or too large to be read that way. */
 export function toPlaces(value: number, places: number) {
   const [size, fixed] = [Math.abs(value), value.toFixed(places)];
+  // A share that is nearly the whole must not read as the whole.
+  if (size < 1 && Math.abs(Number(fixed)) === 1) return String(value);
   return size < 1e15 && (size >= 10 ** (1 - places) || Number(fixed) === value) ? grouped(fixed) : value.toPrecision(4);
 }
 

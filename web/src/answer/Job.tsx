@@ -39,7 +39,7 @@ export function Job({ watch, showsExecution, onRunAgain }: Props & { showsExecut
           {watch.recovery}
         </p>
       )}
-      {tableNotes(watch).map((note) => (
+      {readingNotes(watch).map((note) => (
         <p class="notice">{note}</p>
       ))}
       {failure}
@@ -74,13 +74,14 @@ export function Job({ watch, showsExecution, onRunAgain }: Props & { showsExecut
   );
 }
 
-/** Which versions of its tables the job reads, where that may surprise, in the command line's words. */
-function tableNotes(watch: Watch) {
+/** Which versions of its tables the job reads, and in which time zone, where that may surprise. */
+function readingNotes(watch: Watch) {
   const ages = Object.entries(watch.started.value!.as_of ?? {})
     .filter(([, { current }]) => !current)
     .map(([name, { time }]) => `${name} is read as of ${time.slice(0, 19).replace("T", " ")} UTC.`);
   const resubmitted = "A table's files or the nodes' build changed under the job, so it was submitted again.";
-  return watch.replacedJobs.length > 0 ? [resubmitted, ...ages] : ages;
+  const zone = watch.started.value!.time_zone;
+  return [...(watch.replacedJobs.length > 0 ? [resubmitted] : []), ...ages, ...(zone ? [`Times are in ${zone}.`] : [])];
 }
 
 /** The card's headline. `kind` sets its colours, and is `exact` only for a final answer. */

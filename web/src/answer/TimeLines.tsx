@@ -6,7 +6,7 @@ import type { Column } from "../api/types";
 import { AMOUNTS, Chart } from "../Chart";
 import { byName, grouped, roughly } from "../figures";
 import { point, type Props } from "./charts";
-import { withGaps } from "./gaps";
+import { stepOf, withGaps } from "./gaps";
 import { isTime, type Line, nameOf } from "./sheet";
 
 const SERIES_MAX = 8;
@@ -49,7 +49,7 @@ export function TimeLines({ lines, chosen, keys, measure, isExact, axis, isPicke
     .filter(({ series, time }) => names.includes(series) && !Number.isNaN(time.getTime()))
     .sort((a, b) => a.time.getTime() - b.time.getTime());
   const times = points.map(({ time }) => time);
-  const { broken, unlinked } = withGaps(drawn, times);
+  const { broken, unlinked } = withGaps(drawn, stepOf(times));
   const days = (Number(drawn.at(-1)?.time) - Number(drawn[0]?.time)) / DAY_MS;
   const areDates = drawn.every(({ time }) => time.getTime() % DAY_MS === 0);
   type Point = (typeof points)[0];

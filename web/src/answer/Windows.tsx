@@ -11,7 +11,7 @@ import { counted, duration, grouped } from "../figures";
 import { Empty, Measures, Stat } from "../parts";
 import type { Watch } from "../watch";
 import { download, freeName, toCsv } from "./csv";
-import { withGaps } from "./gaps";
+import { leastDistance, withGaps } from "./gaps";
 import { Grid } from "./Grid";
 import { aggregatedIn, isNumeric, isTime, label, nameOf, type Sort, sorted } from "./sheet";
 
@@ -190,11 +190,15 @@ type SeriesProps = {
   children: preact.ComponentChild;
 };
 
-/** A line for each of the groups that are largest in the window that is shown. */
+/** A line for each of the groups that are largest over all the windows, so that one window's absence is only a gap. */
 function Series({ windows, keys, measure, shown, children }: SeriesProps) {
-  const size = (row: TimeWindow["rows"][0]) => Math.abs(Number(row[measure])) || 0;
-  const largest = shown.rows.toSorted((a, b) => size(b) - size(a)).slice(0, SERIES_MAX);
-  const names = [...new Set(largest.map((row) => nameOf(row, keys)))].sort();
+  const totals = new Map<string, number>();
+  for (const row of windows.flatMap(({ rows }) => rows)) {
+    const name = nameOf(row, keys);
+    totals.set(name, (totals.get(name) ?? 0) + (Math.abs(Number(row[measure])) || 0));
+  }
+  const largest = [...totals.keys()].sort((a, b) => totals.get(b)! - totals.get(a)!);
+  const names = largest.slice(0, SERIES_MAX).sort();
   const colour = (name: string) => `var(--series-${names.indexOf(name) + 1})`;
   const points = windows.flatMap(({ start, seq, rows }) =>
     rows.flatMap((row) => {
@@ -206,7 +210,7 @@ function Series({ windows, keys, measure, shown, children }: SeriesProps) {
   );
   const [final, at] = [points.filter(({ seq }) => seq), { x: "time", y: "value" }];
   const starts = windows.map(({ start }) => new Date(start));
-  const { broken } = withGaps(final, starts);
+  const { broken } = withGaps(final, Math.min(leastDistance(starts), Date.parse(shown.end) - Date.parse(shown.start)));
   const options = (width: number): Plot.PlotOptions => ({
     marginBottom: 26,
     marginRight: 28,
@@ -241,7 +245,7 @@ function Series({ windows, keys, measure, shown, children }: SeriesProps) {
               <i class="dot" style={{ background: colour(name) }} /> {name}{" "}
             </>
           ))}
-          {shown.rows.length > SERIES_MAX && `(the largest of ${grouped(shown.rows.length)}) `}
+          {totals.size > SERIES_MAX && `(the largest of ${grouped(totals.size)}) `}
           <i class="dot hollow" /> still open
         </span>
       </figcaption>

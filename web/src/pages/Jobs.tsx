@@ -10,7 +10,7 @@ const SHOWN_MAX = 200;
 
 const BADGES = {
   running: ["estimate", "Running"],
-  stopped: ["estimate", "Estimate"],
+  stopped: ["estimate", "Stopped"],
   finished: ["exact", "Exact"],
   failed: ["failed", "Failed"],
 };

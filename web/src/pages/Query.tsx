@@ -6,7 +6,7 @@ import { signal } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Job } from "../answer/Job";
 import { isNumeric } from "../answer/sheet";
-import type { Stream, Submission, Table } from "../api/types";
+import type { JobSummary, Stream, Submission, Table } from "../api/types";
 import { usePolled } from "../api/usePolled";
 import { draft, isUnsaved, noteKept, setDraft } from "../draft";
 import { type Catalog, createEditor, quoted } from "../editor";
@@ -18,6 +18,7 @@ import { Sidebar } from "./Sidebar";
 /** The refresh period: short enough to look like motion. Nodes slow down by themselves if an answer is costly. */
 const REFRESH = "250ms";
 const CATALOG_PERIOD_MS = 15_000;
+const SPARED_PERIOD_MS = 2_000;
 
 /** The job being watched. It outlives this component, so visiting another page loses none of the job's history. */
 export const watched = signal<Watch | null>(null);
@@ -37,8 +38,8 @@ export function watch(asked: string | Submission | null) {
   watched.value = asked === null ? null : new Watch(asked);
 }
 
-function submit(sql: string, untilError = "") {
-  const submission = { sql, every: REFRESH, until_error: untilError || undefined };
+function submit(sql: string, untilError = "", timeZone?: string) {
+  const submission = { sql, every: REFRESH, until_error: untilError || undefined, time_zone: timeZone };
   if (watched.peek()?.makesNeedless(submission)) return;
   location.hash = "/";
   watch(submission);
@@ -145,10 +146,17 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
               <button onClick={() => write(offered)}>Edit its SQL</button>
             </p>
           )}
-          {spared.value && spared.value.started.value?.job !== job && <Spared watch={spared.value} />}
+          {spared.value && spared.value.started.value?.job !== job && (
+            <Spared key={spared.value} watch={spared.value} />
+          )}
         </section>
         {current ? (
-          <Job key={current} watch={current} showsExecution={showsExecution} onRunAgain={() => submit(sql!)} />
+          <Job
+            key={current}
+            watch={current}
+            showsExecution={showsExecution}
+            onRunAgain={() => submit(sql!, "", current.started.value!.time_zone)}
+          />
         ) : (
           tables && <Welcome tables={tables} streams={streams} onPick={(sql) => write(sql) && run()} />
         )}
@@ -164,15 +172,26 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
   );
 }
 
+/** The notice goes only once the job has stopped, since a stop can come too late to prevent a change. */
 function Spared({ watch }: { watch: Watch }) {
-  if (watch.isStopping.value) return null;
+  const { job } = watch.started.value!;
+  const stateIn = (jobs?: JobSummary[]) => jobs?.find((listed) => listed.job === job)?.state ?? "running";
+  // Asking for the job itself would count as watching it, and it would then compete with the query that replaced it.
+  const listed = usePolled<JobSummary[]>(`jobs?matching=${job}`, SPARED_PERIOD_MS, (it) => stateIn(it) !== "running");
+  const state = stateIn(listed.data);
+  if (state === "stopped") return null;
+  const why = watch.isChange ? "since it changes what is saved" : "in case you copied its link";
   return (
     <p class="notice spared">
       <span class="grow">
-        <a href={`#/jobs/${watch.started.value!.job}`}>Your last {watch.isChange ? "statement" : "query"}</a> was left
-        to finish, {watch.isChange ? "since it changes what is saved" : "in case you copied its link"}.
+        <a href={`#/jobs/${job}`}>Your last {watch.isChange ? "statement" : "query"}</a>{" "}
+        {state === "running" ? `was left to finish, ${why}` : `has ${state}`}.
       </span>
-      <button onClick={() => watch.stop()}>Stop it</button>
+      {state === "running" && (
+        <button onClick={() => watch.stop()} disabled={watch.isStopping.value}>
+          Stop it
+        </button>
+      )}
     </p>
   );
 }

@@ -34,7 +34,7 @@ export function Sidebar({ tables, streams, onColumn, onQuery, onUpload }: Props)
           onPick={onColumn}
         />
       ))}
-      <UploadButton onUpload={onUpload} />
+      <UploadButton tables={tables} onUpload={onUpload} />
       {streams.length > 0 && <h2>Streams</h2>}
       {streams.map(({ name, columns }) => (
         <Entry key={name} name={name} columns={columns} isOpen={streams.length <= 1} size="live" onPick={onColumn} />

@@ -1,7 +1,7 @@
 // Saves a file from this computer as a table of the user's.
 
 import { useRef, useState } from "preact/hooks";
-import { get, randomKey, send } from "../api/cluster";
+import { get, holder, randomKey, send } from "../api/cluster";
 import type { Table } from "../api/types";
 import { counted } from "../figures";
 
@@ -9,7 +9,7 @@ const UPLOAD_BYTES_MAX = 32 << 20;
 /** A large file on a slow link takes minutes, and a node gives up on it after two. */
 const TIMEOUT_MS = 130_000;
 
-export function UploadButton({ onUpload }: { onUpload(): void }) {
+export function UploadButton({ tables, onUpload }: { tables: Table[]; onUpload(): void }) {
   const chooser = useRef<HTMLInputElement>(null);
   const [news, setNews] = useState({ text: "", isFailure: false });
   const tell = (text: string, isFailure = false) => setNews({ text, isFailure });
@@ -21,7 +21,9 @@ export function UploadButton({ onUpload }: { onUpload(): void }) {
       throw new Error("An upload may have 32 MiB. An administrator can add a larger file.");
     tell(`Uploading ${name}…`);
     const { id } = await get<{ id: string | null }>(`names/${name}`, signal);
-    if (id && !confirm(`Replace the table ${name}?`)) return tell("");
+    const owner = tables.find((table) => table.name === name)?.saved?.owner ?? holder.value!.user;
+    const whose = owner === holder.value!.user ? "the" : `${owner}'s`;
+    if (id && !confirm(`Replace ${whose} table ${name}?`)) return tell("");
     const body = JSON.stringify({ file_name: file.name, content: await inBase64(file) });
     const request = { method: "PUT", body, headers: { "Idempotency-Key": randomKey() }, signal, timeoutMs: TIMEOUT_MS };
     const table = await send<Table>(`tables/${name}/file?replaces=${id ?? "none"}`, request, (reply) => reply.json());

@@ -130,6 +130,7 @@ impl Saver<'_> {
         if let Some(earlier) = request.and_then(|request| trial.uploaded_by(request)) {
             return Ok(earlier);
         }
+        let replaces = trial.found(name) != Found::Nothing;
         self.try_change(&mut trial, editor, Some(draft.clone()), &edits).await?.map_err(Failure::Permanent)?;
 
         self.catalog.store_saved_file(id, &file_name, bytes).await?;
@@ -141,8 +142,13 @@ impl Saver<'_> {
             }
             let table = self.catalog.saved_files(id).await?;
             let statement = Statement::new(editor.user, &format!("the upload of {name}"));
-            pool.run_reading(Priority::Quick, statement.account(pool, None), true, move || read_through(&table))
-                .await?;
+            let account = statement.account(pool, None);
+            let rows = pool.run_reading(Priority::Quick, account, true, move || read_through(&table)).await?;
+            if rows == 0 && replaces {
+                return Err(Failure::Permanent(format!(
+                    "the file has no rows, so it does not replace {name}; to empty that table, drop it first"
+                )));
+            }
             self.commit_once(editor, Some(draft), &edits, request).await
         };
         let outcome = save.await;
@@ -238,8 +244,13 @@ impl Saver<'_> {
 }
 
 /// Decodes every value. Indexing looks at too little of a file to find a bad record or page, which would fail all queries.
-fn read_through(table: &Table) -> Result<(), Failure> {
-    let columns = Vec::from_iter(0..table.schema().fields().len());
-    (0..table.block_count())
-        .try_for_each(|block| table.batches(block, &columns)?.try_for_each(|batch| batch.and_then(|_| budget::check())))
+fn read_through(table: &Table) -> Result<usize, Failure> {
+    let (columns, mut rows) = (Vec::from_iter(0..table.schema().fields().len()), 0);
+    for block in 0..table.block_count() {
+        for batch in table.batches(block, &columns)? {
+            rows += batch?.num_rows();
+            budget::check()?;
+        }
+    }
+    Ok(rows)
 }
