@@ -13,7 +13,7 @@ use crate::{Fraction, stored};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// Queries any table, follows any query, and cancels their own jobs.
+    /// Queries any table, follows any query that is not private, and cancels their own jobs.
     Analyst,
     /// Appends records to streams, and reads no data.
     Ingest,
@@ -49,6 +49,23 @@ impl FromStr for Role {
     fn from_str(text: &str) -> Result<Self, &'static str> {
         let found = Role::ALL.into_iter().find(|role| role.to_string() == text);
         found.ok_or("choose analyst, ingest, programmer or administrator")
+    }
+}
+
+/// Somebody who asks about jobs.
+#[derive(Clone, Copy, Debug)]
+pub struct Viewer<'a> {
+    /// Their name.
+    pub user: &'a str,
+    /// Whether their token has that role.
+    pub is_administrator: bool,
+}
+
+impl Viewer<'_> {
+    /// Whether they may see a job of `owner`'s: its text, progress, errors and answers. Whatever shows a job asks this.
+    /// [`Plan::is_private`](crate::Plan::is_private) says which jobs are private.
+    pub fn may_see_job(self, owner: &str, is_private: bool) -> bool {
+        !is_private || self.is_administrator || self.user == owner
     }
 }
 

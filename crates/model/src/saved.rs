@@ -194,6 +194,11 @@ impl Session {
         self.temporary.as_ref()?.get(name).copied()
     }
 
+    /// Whether this relation is one that the session's open transaction has made.
+    pub fn has_uncommitted(&self, relation: SavedId) -> bool {
+        self.uncommitted.iter().flatten().any(|edit| matches!(edit, Edit::Name { id, .. } if *id == relation))
+    }
+
     /// Whether names mean in this session what they mean in any other.
     pub fn sees_only_committed(&self) -> bool {
         self.temporary.iter().flatten().next().is_none() && self.uncommitted.iter().flatten().next().is_none()

@@ -80,6 +80,7 @@ impl Registry {
             statement: None,
             change: None,
             constants: Vec::new(),
+            is_private: false,
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

@@ -201,6 +201,7 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         statement: None,
         change: None,
         constants: Vec::new(),
+        is_private: false,
         observed_ranks,
     }
 }

@@ -93,6 +93,9 @@ pub struct JobSummary {
     pub windows: Option<u64>,
     /// The job's query, or a summary of its program.
     pub sql: String,
+    /// Whether only its user and administrators may see it, because of a temporary or uncommitted relation.
+    #[serde(default, deserialize_with = "crate::stored::since::<7, _, _>")]
+    pub private: bool,
 }
 
 /// One of the list that `GET /v1/nodes` returns: a node that holds its lease.

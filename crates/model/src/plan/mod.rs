@@ -75,6 +75,10 @@ pub struct Plan {
     /// Values that a query's planner read from its tables, as Arrow, each with the number of its place in the query.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub constants: Vec<(u32, Vec<u8>)>,
+    /// Whether the job reads a temporary or uncommitted relation, or makes a temporary one. No other session can read
+    /// those, so [few may see the job](crate::access::Viewer::may_see_job).
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    pub is_private: bool,
 }
 
 impl Plan {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
+use firstlight_model::access::Viewer;
 use firstlight_model::api::{JobPage, JobSummary, Submission};
 use firstlight_model::progress::Progress;
 use firstlight_model::saved::Session;
@@ -111,9 +112,9 @@ impl JobsApi {
         Ok(Some(self.handle(self.jobs.share(job, Arc::new(plan)))))
     }
 
-    /// The jobs of one page, the oldest first.
-    pub async fn list(&self, page: &JobPage) -> Result<Vec<JobSummary>, Failure> {
-        listing::list(self.saver(), &self.membership.members(), page).await
+    /// The jobs of one page that `viewer` may see, the oldest first.
+    pub async fn list(&self, page: &JobPage, viewer: Viewer<'_>) -> Result<Vec<JobSummary>, Failure> {
+        listing::list(self.saver(), &self.membership.members(), page, viewer).await
     }
 
     /// How many of a user's running jobs this node takes part in.

@@ -91,6 +91,7 @@ pub(crate) fn summary(job: JobId, plan: &Plan, job_state: &JobState, members: &M
         name: plan.options.name.clone(),
         windows: job_state.window_progress.as_ref().map(|window_progress| window_progress.published.count()),
         sql: plan.statement.clone().unwrap_or_else(|| plan.work.to_string()),
+        private: plan.is_private,
     }
 }
 

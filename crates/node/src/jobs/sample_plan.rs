@@ -82,6 +82,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, pilot: &
         statement: None,
         change: None,
         constants: Vec::new(),
+        is_private: false,
         continuous: None,
     }
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::Failure;
+use firstlight_model::access::Viewer;
 use firstlight_model::api::{JobPage, JobSummary};
 
 use crate::cluster::membership::Members;
@@ -15,13 +16,18 @@ use crate::jobs::job::short_summary;
 use crate::jobs::output;
 use crate::jobs::saving::Saver;
 
-/// The jobs of one `page`, the oldest first.
-pub(crate) async fn list(saver: Saver<'_>, members: &Members, page: &JobPage) -> Result<Vec<JobSummary>, Failure> {
+/// The jobs of one `page` that `viewer` may see, the oldest first.
+pub(crate) async fn list(
+    saver: Saver<'_>,
+    members: &Members,
+    page: &JobPage,
+    viewer: Viewer<'_>,
+) -> Result<Vec<JobSummary>, Failure> {
     let records = saver.records;
     let mut current = if page.before.is_none() { records.current_jobs().await? } else { Vec::new() };
     let recent = records.ended_jobs().await?;
     current.retain(|(job, ..)| !recent.contains_key(job));
-    let mut ended = Newest { page, jobs: BTreeMap::new() };
+    let mut ended = Newest { page, viewer, jobs: BTreeMap::new() };
     recent.values().for_each(|stored| ended.offer(&stored.value.summary));
 
     let mut batches = records.archive_batches().await?;
@@ -52,7 +58,7 @@ pub(crate) async fn list(saver: Saver<'_>, members: &Members, page: &JobPage) ->
     let summaries = futures::future::join_all(Vec::from_iter(summaries)).await;
     let (running, just_ended): (Vec<_>, Vec<_>) = summaries.into_iter().partition(|job| job.state == "running");
     just_ended.iter().for_each(|job| ended.offer(job));
-    for job in running.into_iter().filter(|job| matches(page, job)) {
+    for job in running.into_iter().filter(|job| matches(page, viewer, job)) {
         ended.jobs.entry((job.submitted, job.job.clone())).or_insert(job);
     }
     Ok(ended.jobs.into_values().collect())
@@ -61,6 +67,7 @@ pub(crate) async fn list(saver: Saver<'_>, members: &Members, page: &JobPage) ->
 /// The newest of the ended jobs that belong on a page.
 struct Newest<'a> {
     page: &'a JobPage,
+    viewer: Viewer<'a>,
     jobs: BTreeMap<(DateTime<Utc>, String), JobSummary>,
 }
 
@@ -72,7 +79,7 @@ impl Newest<'_> {
 
     fn offer(&mut self, job: &JobSummary) {
         let is_in_range = self.page.before.is_none_or(|before| job.submitted < before);
-        if is_in_range && self.has_room_for(job.submitted) && matches(self.page, job) {
+        if is_in_range && self.has_room_for(job.submitted) && matches(self.page, self.viewer, job) {
             self.jobs.insert((job.submitted, job.job.clone()), job.clone());
             if self.page.limit.is_some_and(|limit| self.jobs.len() > limit) {
                 self.jobs.pop_first();
@@ -81,7 +88,12 @@ impl Newest<'_> {
     }
 }
 
-fn matches(page: &JobPage, job: &JobSummary) -> bool {
+fn matches(page: &JobPage, viewer: Viewer<'_>, job: &JobSummary) -> bool {
     let mut texts = [&job.job, &job.user, &job.sql].into_iter().chain(&job.name);
-    page.matching.as_deref().map(str::to_lowercase).is_none_or(|part| texts.any(|it| it.to_lowercase().contains(&part)))
+    viewer.may_see_job(&job.user, job.private)
+        && page
+            .matching
+            .as_deref()
+            .map(str::to_lowercase)
+            .is_none_or(|part| texts.any(|it| it.to_lowercase().contains(&part)))
 }

@@ -176,6 +176,7 @@ impl Planner {
             if planned.plan.options.output.is_some() {
                 planned.answer_schema = Some(table_report(&change, 0).schema());
             }
+            planned.plan.is_private |= !change.temporary.is_empty();
             planned.plan.change = Some(Box::new(change));
         }
         Ok((planned, windows))

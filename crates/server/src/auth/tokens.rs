@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use firstlight_model::access::{Grant, NewToken, Role, TokenSummary};
+use firstlight_model::access::{Grant, NewToken, Role, TokenSummary, Viewer};
 use firstlight_model::saved::Session;
 use firstlight_model::stored::{self, encode};
 use firstlight_model::{Failure, Fraction};
@@ -91,6 +91,10 @@ impl Caller {
     /// The session of a statement that the caller sends by itself.
     pub(crate) fn session(&self) -> Session {
         Session { is_administrator: self.role == Role::Administrator, ..Session::default() }
+    }
+
+    pub(crate) fn viewer(&self) -> Viewer<'_> {
+        Viewer { user: &self.user, is_administrator: self.role == Role::Administrator }
     }
 
     /// Fails unless the caller is the job's `owner`, or an administrator.

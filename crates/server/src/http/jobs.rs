@@ -165,8 +165,12 @@ pub(super) async fn events(
 #[utoipa::path(
     get, path = "/v1/jobs/{job}/log", params(("job" = String, Path)), responses((status = OK, body = String))
 )]
-pub(super) async fn log(State(jobs): State<JobsApi>, Path(id): Path<String>) -> Result<Response, Refused> {
-    let entries = find(&jobs, &id).await?.log().await?;
+pub(super) async fn log(
+    State(jobs): State<JobsApi>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Result<Response, Refused> {
+    let entries = find(&jobs, &caller, &id).await?.log().await?;
     Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(entries)).into_response())
 }
 
@@ -179,7 +183,7 @@ pub(super) async fn cancel(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Response, Refused> {
-    let job = find(&jobs, &id).await?;
+    let job = find(&jobs, &caller, &id).await?;
     caller.require_owner(&job.plan().user)?;
     job.cancel().await?;
     Ok(Json(Submitted { job: id }).into_response())
@@ -211,9 +215,10 @@ pub(super) async fn explain(
 )]
 pub(super) async fn list(
     State(jobs): State<JobsApi>,
+    Extension(caller): Extension<Caller>,
     Query(page): Query<JobPage>,
 ) -> Result<Json<Vec<JobSummary>>, Refused> {
-    Ok(Json(jobs.list(&page).await?))
+    Ok(Json(jobs.list(&page, caller.viewer()).await?))
 }
 
 /// How far a job has got, and where it runs.
@@ -223,7 +228,7 @@ pub(super) async fn progress(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Json<Progress>, Refused> {
-    let job = find(&jobs, &id).await?;
+    let job = find(&jobs, &caller, &id).await?;
     if job.plan().work.is_user_code() {
         // A program's error may quote files that are in no table.
         caller.require(Role::Programmer, "looking into a program")?;
@@ -231,20 +236,21 @@ pub(super) async fn progress(
     Ok(Json(job.progress().await?))
 }
 
-/// The job with this id or name, or else a 404.
-async fn find(jobs: &JobsApi, id: &str) -> Result<JobHandle, Refused> {
+/// The job with this id or name, or else a 404. Another's private job is as good as none.
+async fn find(jobs: &JobsApi, caller: &Caller, id: &str) -> Result<JobHandle, Refused> {
     let unknown = || {
         Refused::new(
             StatusCode::NOT_FOUND,
             format!("there is no job {id}, or it has been collected; `firstlight jobs` lists them"),
         )
     };
-    jobs.find(id).await?.ok_or_else(unknown)
+    let is_visible = |job: &JobHandle| caller.viewer().may_see_job(&job.plan().user, job.plan().is_private);
+    jobs.find(id).await?.filter(is_visible).ok_or_else(unknown)
 }
 
 /// Like [`find`], for a caller who is about to read the job's answers.
 pub(super) async fn find_to_read(jobs: &JobsApi, caller: &Caller, id: &str) -> Result<JobHandle, Refused> {
-    let job = find(jobs, id).await?;
+    let job = find(jobs, caller, id).await?;
     if job.plan().work.is_user_code() {
         // A program may have read files that are in no table.
         caller.require(Role::Programmer, "following a program")?;

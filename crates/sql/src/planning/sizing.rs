@@ -277,6 +277,7 @@ pub(crate) fn base_plan(
         statement: None,
         change: None,
         constants: Vec::new(),
+        is_private: false,
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct LatestTables {
     freshness: BTreeMap<String, Freshness>,
     /// For each id of those tables that has a sample, its name and what pins that sample.
     pub(super) id_pins: Vec<(String, PinnedTable)>,
+    /// Whether a name stood for a temporary or uncommitted relation, which may be a view.
+    pub(super) has_drafts: bool,
 }
 
 impl LatestTables {
@@ -43,12 +45,14 @@ impl LatestTables {
                 .into_iter()
                 .map(|(id, pin)| (id, PinnedTable { name: name.to_owned(), ..pin }))
                 .collect(),
+            has_drafts: self.has_drafts,
         }
     }
 
-    /// Records in a plan that was made from these tables how current they are. Fails if its scan needs a lost file: the
-    /// job could only give estimates, and those would count the file's rows twice if it had merely been renamed.
+    /// Records in a plan that was made from these tables how current and how private they are. Fails if its scan needs a lost
+    /// file: the job could only give estimates, and those would count the file's rows twice if it had merely been renamed.
     pub(crate) fn admit(&self, plan: &mut Plan) -> Result<(), Failure> {
+        plan.is_private = self.has_drafts;
         if let Some(table) = plan.sampled.as_ref().and_then(|pin| self.tables.get(&pin.name)) {
             plan.scan.needed().try_for_each(|blocks| table.refuse_lost(blocks))?;
             if plan.options.receipt && table.has_deleted_rows() {

@@ -72,6 +72,7 @@ impl Catalog {
                 };
                 let temporary = directory.temporary(session, &name).map_err(Failure::Permanent)?;
                 let Some(saved) = temporary.or(directory.named.get(&name)) else { continue };
+                latest.has_drafts |= temporary.is_some() || session.has_uncommitted(saved.id);
                 if saved.kind == RelationKind::Table {
                     latest.extend(self.saved_table(saved.id).await?.renamed(&name));
                     continue;

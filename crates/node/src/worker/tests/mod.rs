@@ -114,6 +114,7 @@ fn plan() -> Plan {
         statement: None,
         change: None,
         constants: Vec::new(),
+        is_private: false,
     }
 }
 
