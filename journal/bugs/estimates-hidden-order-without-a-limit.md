@@ -1,6 +1,6 @@
 # With no `LIMIT`, `--until-error` may stop with its rows in the wrong order, if they are sorted by an aggregate that is not selected
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the fix
@@ -10,4 +10,6 @@
 
 **Cause.** [A hidden ranking](estimates-hidden-ranking-stops-early.md) is judged only if its sort has a limit. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** [Each step must now say what bounds it](../850-a-verdict-needs-a-bound.md). A sort by an estimate that is neither shown nor judged does not.
+
+**Cost.** Such a job runs to its exact answer, even if its order was never in doubt.

@@ -1,6 +1,6 @@
 # `--until-error` stops with wrong rows if a `QUALIFY`, or a later filter or join, passes every group so far
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -13,4 +13,6 @@ Nothing was in `so_far` or `undecided`. The same condition in a `HAVING` waits.
 **Cause.** For conditions that run on the coordinator, `Undecided::among` forbids a stop only if fewer rows are shown than the reducers offered. So it never
 doubts a row that is shown, and a join that adds rows hides those that were dropped. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** [Each step must now say what bounds it](../850-a-verdict-needs-a-bound.md). A filter or a join on an estimate does not, unless reducers judge it.
+
+**Cost.** Such a job runs to its exact answer.

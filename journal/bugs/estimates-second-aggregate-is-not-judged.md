@@ -1,6 +1,6 @@
 # `--until-error` stops with wrong rows on a `NOT IN`, a `HAVING` or a top-k above joined aggregates or a sum of sums
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -13,4 +13,6 @@ unselected sum with a `LIMIT`, also stopped with a wrong depot.
 **Cause.** `Membership::of` sees no condition inside the operator of joined aggregates, nor above a second aggregate. What is left is `Spread::hidden_rows`,
 but replicates move only the calls that go into a shown column, and not those that only choose rows. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** [Each step must now say what bounds it](../850-a-verdict-needs-a-bound.md). The walk enters the operator of joined aggregates, and goes on above a second aggregate.
+
+**Cost.** Such a job runs to its exact answer.

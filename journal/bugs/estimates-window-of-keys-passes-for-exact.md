@@ -1,6 +1,6 @@
 # An estimate shows `row_number()`, or another window function of its groups' keys, as if it were exact
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -13,4 +13,6 @@
 **Cause.** `Relation::window_function` in `analysis/scaling.rs` takes only `count` to depend on which groups have been met. `IntervalAnalysis` calls a column exact if it
 uses no aggregate. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** A window function that reads no aggregate is a value so far, as `count` was.
+
+**Cost.** A value that combines one with a scaled total is withheld.

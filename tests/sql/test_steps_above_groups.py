@@ -4,8 +4,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.cluster import running_cluster
+from support.events import estimates
 from support.landing import write
 from support.pause_points import between_cuts
 
@@ -40,7 +41,6 @@ def stop_and_exact_rows(cluster, sql: str, **options) -> tuple[dict, list[dict]]
         pytest.param("sum(CASE WHEN customer < 1000 THEN 1 ELSE 0 END) OVER ()", id="sum"),
     ],
 )
-@known_bug("estimates-window-of-keys-passes-for-exact", match="nothing says that it is not exact")
 def test_a_window_function_of_the_keys_is_exact_or_marked(cluster, call):
     sql = f"SELECT customer, count(*) AS n, {call} AS v FROM scans GROUP BY customer ORDER BY customer DESC"
     stop, exact = stop_and_exact_rows(cluster, sql)
@@ -61,7 +61,6 @@ def test_a_window_function_of_the_keys_is_exact_or_marked(cluster, call):
         pytest.param(f"SELECT depot, n FROM {DEPOTS} QUALIFY sum(parcels) OVER () < 1950000", id="qualify"),
     ],
 )
-@known_bug("estimates-late-filter-that-hides-nothing", match="rows that the exact answer lacks")
 def test_a_job_does_not_stop_on_a_condition_that_is_only_true_so_far(cluster, sql):
     stop, exact = stop_and_exact_rows(cluster, sql)
     shown, right = ({(row["depot"], row.get("tier")) for row in rows} for rows in (stop["rows"], exact))
@@ -79,9 +78,46 @@ WITHOUT_LOSSES = {
 
 
 @pytest.mark.parametrize("case", WITHOUT_LOSSES)
-@known_bug("estimates-second-aggregate-is-not-judged", match="rows that the exact answer lacks")
 def test_a_job_does_not_stop_on_a_rare_event_that_its_sample_lacks(cluster, case):
     """Every depot has lost a few parcels. `small_rows` stands for a table of over 4 million rows."""
     stop, exact = stop_and_exact_rows(cluster, WITHOUT_LOSSES[case], small_rows=1_000_000)
     assert exact == []
     assert stop["rows"] == [], "it stopped with rows that the exact answer lacks"
+
+
+LOST = "count(*) FILTER (is_lost)"
+UNBOUNDED = {
+    "top_rows": "SELECT parcel, depot FROM scans ORDER BY parcel * 7919 % 2000003 DESC LIMIT 3",
+    "plain_rows": "SELECT parcel FROM scans WHERE parcel % 1000 = 0",
+    "top_keys": "SELECT DISTINCT customer FROM scans ORDER BY customer LIMIT 3",
+    "keys_by_a_maximum": "SELECT customer FROM scans GROUP BY 1 ORDER BY max(parcel * 7919 % 2000003) DESC LIMIT 3",
+    "hidden_rare_ranking": f"SELECT depot, count(*) AS n FROM scans GROUP BY 1 ORDER BY {LOST}, depot LIMIT 2",
+    "hidden_rare_filter": f"SELECT depot, count(*) AS n FROM scans GROUP BY 1 HAVING {LOST} = 0",
+    "rare_rank": f"SELECT depot, count(*) AS n FROM scans GROUP BY 1 QUALIFY rank() OVER (ORDER BY {LOST}) = 1",
+}
+
+
+@pytest.mark.parametrize("case", UNBOUNDED)
+def test_no_estimate_with_the_wrong_rows_is_usable(cluster, case):
+    def keys(answer: dict) -> set:
+        return {next(iter(row.values())) for row in answer["rows"]}
+
+    events = cluster.api.run(f"{UNBOUNDED[case]} {between_cuts(8)}", every="10ms", seed=1)
+    wrong = [estimate for estimate in estimates(events) if keys(estimate) != keys(events[-1])]
+    assert wrong
+    assert not any(estimate["usable"] for estimate in wrong)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT depot, count(*) AS n FROM scans GROUP BY 1 ORDER BY depot LIMIT 3",
+        "SELECT customer, count(*) AS n FROM scans GROUP BY 1 ORDER BY n DESC, customer LIMIT 5",
+        "SELECT depot, count(*) AS n FROM scans GROUP BY 1 HAVING count(*) > 1000",
+        "SELECT depot, count(*) / sum(count(*)) OVER () AS share FROM scans GROUP BY 1 ORDER BY share",
+        f"SELECT depot % 2 AS side, sum(n) AS n FROM {COUNTS} GROUP BY 1 ORDER BY 2",
+    ],
+)
+def test_bounded_steps_still_stop_at_a_usable_estimate(cluster, sql):
+    stop, _ = stop_and_exact_rows(cluster, sql)
+    assert (stop["type"], stop["usable"]) == ("stopped", True)

@@ -90,13 +90,21 @@ def test_a_weight_that_does_not_grow_with_the_rows_has_room_too(cluster, samples
         "lag(n) OVER (ORDER BY service)",
     ],
 )
-@known_bug("estimates-frame-lacks-a-group", match="stopped far from the truth")
 def test_a_window_function_allows_for_a_group_that_its_frame_lacks(cluster, samples, value):
     check_the_last_row(cluster, samples, value)
 
 
+@pytest.mark.parametrize("value", [control("sum(n) OVER ()"), "avg(n) OVER ()"])
+@known_bug("estimates-frame-lacks-a-group", match="an interval is far from the truth")
+def test_a_window_functions_interval_allows_for_a_group_that_its_frame_lacks(cluster, samples, value):
+    for table in samples:
+        events = run(cluster, f"SELECT service, {value} AS x FROM {GROUPS.format(table)} ORDER BY 1")
+        truth, first = float(events[-1]["rows"][-1]["x"]), estimates(events)[0]
+        bounds = first["intervals"][-1].get("x")
+        assert not (bounds and is_far_off(truth, *bounds)), "an interval is far from the truth"
+
+
 @pytest.mark.parametrize("limit", [control("LIMIT 10"), pytest.param("", id="no_limit")])
-@known_bug("estimates-hidden-order-without-a-limit", match="stopped in the wrong order")
 def test_a_stop_is_in_the_order_of_an_aggregate_that_is_not_selected(cluster, samples, limit):
     sql = f"SELECT depot, count(*) AS n FROM {samples[0]} GROUP BY 1 ORDER BY sum(refund) {limit}"
     shown = [row["depot"] for row in run(cluster, sql, until_error="5%")[-1]["rows"]]

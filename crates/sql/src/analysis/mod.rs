@@ -14,6 +14,7 @@
 //! - [`estimable_form`]: which such rewrite lets a sample estimate a query.
 //! - [`scaling`]: which values are only over the rows read so far, and which mix those with totals of the whole input.
 //! - [`membership`]: how `HAVING` and `LIMIT` choose groups by their estimates.
+//! - [`row_choice`]: whether anything bounds which rows an early answer has, and their order.
 //! - [`block_statistics`]: what the table's index tells the estimator about the blocks that are still unread.
 //! - [`argument_bounds`], [`interval_arithmetic`] and [`joined_tables`]: the most that one unread row can add. Only the
 //!   last reads anything: the small side of a join.
@@ -32,6 +33,7 @@ pub(crate) mod membership;
 mod merged_aggregate;
 mod outer_join;
 mod proportions;
+mod row_choice;
 pub(crate) mod sample_key;
 pub(crate) mod scaling;
 pub(crate) mod shared_scan;

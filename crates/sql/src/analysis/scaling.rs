@@ -17,6 +17,7 @@ use firstlight_model::Plan;
 
 use super::branches;
 use super::derived::is_scaled_roll_up;
+use super::row_choice;
 use super::sample_key::KeyUse;
 use super::split::{PlanSplit, key_columns};
 use crate::error::Result;
@@ -38,6 +39,8 @@ bitflags! {
         /// A total of rows that were all read before the first answer.
         const WHOLE_TOTAL = 1 << 4;
         const MIXED = 1 << 5;
+        /// Any aggregate of the sampled table, scaled or not.
+        const AGGREGATE = 1 << 6;
     }
 }
 
@@ -75,6 +78,8 @@ pub(crate) struct Scaling {
     pub has_mixed_rows: bool,
     /// Whether the rows are sorted by a mixed value.
     pub has_mixed_order: bool,
+    /// Whether every step that picks or orders rows [allows for the unread ones](row_choice).
+    pub has_bounded_rows: bool,
 }
 
 /// Whether the call at some position of an aggregate on the sampled table's path is estimated.
@@ -90,10 +95,11 @@ impl Scaling {
         // The inner groups of whole keys are complete, so to the outer aggregate they are plain rows.
         let split = key_use.as_ref().and_then(|it| it.nested.as_ref()).map_or(split, |nested| &nested.outer);
         let is_scaled = split.is_estimated() || is_scaled_roll_up(split, plan);
-        Scaling::along(&split.path, &|place, function| {
+        let scaling = Scaling::along(&split.path, &|place, function| {
             let is_estimable = Reason::of(function).is_none() || has_sample && is_estimable_from_rows(function);
             is_scaled && (is_estimable || key_counts.contains(&place))
-        })
+        })?;
+        Ok(Scaling { has_bounded_rows: is_scaled && row_choice::is_bounded(split), ..scaling })
     }
 
     /// For early answers that are the query's own result over the blocks that have been read of the table of `path`.
@@ -115,7 +121,12 @@ impl Scaling {
             (false, false) => EarlyValue::Sound,
         };
         let Relation { columns, has_mixed_rows, has_mixed_order, .. } = relation;
-        Ok(Scaling { columns: columns.iter().map(value).collect(), has_mixed_rows, has_mixed_order })
+        Ok(Scaling {
+            columns: columns.iter().map(value).collect(),
+            has_mixed_rows,
+            has_mixed_order,
+            has_bounded_rows: false,
+        })
     }
 }
 
@@ -221,6 +232,7 @@ impl Relation {
                 Expr::AggregateFunction(call) => self.unscaled_call(call.func.name(), arguments),
                 _ => Inputs::SO_FAR.only_if(self.is_partial),
             };
+            let own = own | Inputs::AGGREGATE.only_if(self.is_partial);
             self.columns.push(arguments | own | Inputs::MIXED.only_if(self.has_mixed_rows));
         }
         // With no keys there is one row, whichever rows went into it.
@@ -234,9 +246,9 @@ impl Relation {
     fn window_function(&self, function: &Expr, inputs: &[Relation]) -> Result<Inputs> {
         let arguments = inputs_of(function, inputs)?.across_rows();
         let Expr::WindowFunction(call) = function.clone().unalias_nested().data else { return Ok(arguments) };
-        // A window over groups may add up their estimates. But one that counts them sees only the groups that have been
-        // met, and one over plain rows sees only the rows that have been read.
-        let sees_rows = !self.is_grouped || call.fun.name() == "count";
+        // A window over groups may add up their estimates. But one that counts them, or reads just their keys, sees only
+        // the groups that have been met, and one over plain rows sees only the rows that have been read.
+        let sees_rows = !self.is_grouped || call.fun.name() == "count" || !arguments.contains(Inputs::AGGREGATE);
         let own = self.unscaled_call(call.fun.name(), arguments).only_if(sees_rows);
         // With no order of its own, a window has that of its input.
         let is_mixed = self.has_mixed_order && call.params.order_by.is_empty()

@@ -349,6 +349,7 @@ impl AnswerBuilder {
             ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
         };
         let mut answer = errors.describe(answer, shown.rows.count, at_most)?;
+        answer.is_usable &= !undecided.forbids_use;
         if let Some(estimator) = &self.estimator {
             answer.shortfall = estimator.rows_needed(coverage, answer.shortfall, for_all_groups);
         }

@@ -1,6 +1,7 @@
 //! The last step of every early answer: marks its values so far, and withholds its [mixed](crate::analysis::scaling) ones.
 //!
 //! Invariant: no client is sent a mixed value or a row that one chose, except in a receipt, and no job stops without them.
+//! Nor does one stop, or call an answer usable, unless [its choice of rows is bounded](Scaling::has_bounded_rows).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +28,8 @@ pub(crate) struct Caveats {
     so_far: BTreeSet<String>,
     pub withheld: BTreeSet<String>,
     withholds_rows: bool,
-    has_mixed_order: bool,
+    /// Whether unread rows could change which rows there are, or their order, with nothing to show it.
+    has_doubtful_rows: bool,
 }
 
 impl Caveats {
@@ -36,8 +38,9 @@ impl Caveats {
     }
 
     pub(crate) fn new(scaling: &Scaling, columns: &[Column]) -> Caveats {
-        let Scaling { has_mixed_rows, has_mixed_order, .. } = *scaling;
-        let mut caveats = Caveats { withholds_rows: has_mixed_rows, has_mixed_order, ..Caveats::default() };
+        let Scaling { has_mixed_rows, has_mixed_order, has_bounded_rows, .. } = *scaling;
+        let has_doubtful_rows = has_mixed_order || !has_bounded_rows;
+        let mut caveats = Caveats { withholds_rows: has_mixed_rows, has_doubtful_rows, ..Caveats::default() };
         for (column, value) in columns.iter().zip(&scaling.columns) {
             let (names, reason) = match value {
                 _ if has_mixed_rows => (&mut caveats.withheld, MIXED_ROWS),
@@ -69,8 +72,8 @@ impl Caveats {
         self.add_reasons(&mut answer.no_interval);
         answer.no_interval.retain(|name, _| unbounded.contains(name) || !self.so_far.contains(name));
         answer.so_far = &(&answer.so_far | &unbounded) - &self.withheld;
-        answer.is_usable &= unbounded.is_empty() && self.withheld.is_empty() && !self.has_mixed_order;
-        if self.has_mixed_order || !self.withheld.is_empty() {
+        answer.is_usable &= unbounded.is_empty() && self.withheld.is_empty() && !self.has_doubtful_rows;
+        if self.has_doubtful_rows || !self.withheld.is_empty() {
             answer.precision = answer.precision.min(Precision::Usable);
         }
         if self.withheld.is_empty() {

@@ -29,6 +29,9 @@ const EXAMINED_GROUPS: usize = 2000;
 /// it must be this many times its 95% margin away: three standard errors.
 const DECISIVE_MARGINS: f64 = 1.5;
 
+/// In a usable estimate, at most this share of the rows may yet fail a filter, as that share of its cells may be wide.
+const UNDECIDED_SHARE_MAX: f64 = 0.1;
+
 /// A group that is in the answer, or could be.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Contender {
@@ -63,6 +66,8 @@ pub(crate) struct Undecided {
     /// How many groups are hidden, but could be in the exact answer.
     pub hidden_groups: u64,
     pub forbids_stopping: bool,
+    /// Whether the shown rows may well be the wrong ones, though their cells' intervals would not tell a reader so.
+    pub forbids_use: bool,
 }
 
 impl Undecided {
@@ -89,11 +94,15 @@ impl Undecided {
         let could_enter = hidden.iter().filter(|group| group.could_beat(cut_off));
         let could_leave = shown.iter().filter(|group| !group.is_decided);
         let unjudged = if membership.depends_on_other_groups { dropped } else { 0 };
+        let counts = |group: &&&Contender| group.rows >= min_rows;
+        let (entering, leaving) = (could_enter.filter(counts).count(), could_leave.filter(counts).count());
+        let has_hidden_ranking = membership.ranking.as_ref().is_some_and(|ranking| !ranking.is_shown);
         Undecided {
             hidden_groups: (hidden.len() + unjudged) as u64,
-            forbids_stopping: unjudged > 0
-                || is_order_open
-                || could_enter.chain(could_leave).any(|group| group.rows >= min_rows),
+            forbids_stopping: unjudged > 0 || is_order_open || entering + leaving > 0,
+            forbids_use: unjudged > 0
+                || has_hidden_ranking && (is_order_open || entering > 0)
+                || leaving as f64 > UNDECIDED_SHARE_MAX * shown.len() as f64,
         }
     }
 }

@@ -28,7 +28,7 @@ impl SharedInput {
     }
 
     /// Whether a leaf of the body stands for the input.
-    pub(super) fn is_input(&self, leaf: &LogicalPlan) -> bool {
+    pub(crate) fn is_input(&self, leaf: &LogicalPlan) -> bool {
         matches!(leaf, LogicalPlan::EmptyRelation(it) if it.schema == *self.input.schema())
     }
 

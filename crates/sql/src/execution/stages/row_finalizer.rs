@@ -97,7 +97,6 @@ impl RowFinalizer {
         let rows = encoded(&self.columns, &shown.rows)?;
         Ok(ProgramAnswer {
             intervals: Some(ArrowRows::intervals(&[], shown.rows.count)?),
-            is_usable: true,
             unscaled_rows: self.receipt.then(|| rows.clone()),
             ..ProgramAnswer::plain(shown.row_count as u64, rows)
         })
