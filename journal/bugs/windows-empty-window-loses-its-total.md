@@ -1,6 +1,6 @@
 # An alert for silence never fires if it counts after `DISTINCT ON` or `unnest`, or groups by `window_start, ROLLUP(…)`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -12,4 +12,5 @@ query was accepted, where its plain form is refused. Removing repeats by `QUALIF
 **Cause.** `keys_of_totals` in `continuous/empty.rs` needs each key as a formula of the bounds. It loses that through `unnest` and through the aggregate that
 stands for `DISTINCT ON`, and it skips grouping sets. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** The bounds are followed through `unnest` and packed rows, and each grouping set of bounds alone gets its row. That is the fourth edition of SQL, so a running query
+keeps its windows, and gets a warning.

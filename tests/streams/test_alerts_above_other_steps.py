@@ -5,7 +5,6 @@ import time
 import pytest
 
 from support import streams
-from support.bugs import known_bug
 from support.live_stream import record, send, stream
 from support.watching import events
 
@@ -29,7 +28,6 @@ def cluster(tmp_path_factory):
 
 
 @pytest.mark.parametrize("case", COUNTED)
-@known_bug("windows-empty-window-loses-its-total", match="the alert did not fire")
 def test_a_count_by_window_has_a_row_in_an_empty_window(cluster, case):
     job = cluster.api.submit(f"SELECT count(*) AS n FROM {COUNTED[case]} HAVING count(*) < 5", since="start")
     first, empty, third, *_ = events(cluster, job, 50, until=lambda found: len(found) >= 3)

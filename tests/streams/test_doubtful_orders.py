@@ -1,10 +1,11 @@
 """An order that may stand for the window's time is refused, and one that is plainly within a window is not."""
 
+import pyarrow as pa
 import pytest
 
 from support import scans
 from support.api import RefusedError
-from support.bugs import known_bug
+from support.landing import write
 from support.live_stream import SECONDS, record, send, stream
 
 COUNTS = f"(SELECT window_start, window_end, code, max(ts) AS last, count(*) AS n FROM {SECONDS} GROUP BY ALL)"
@@ -38,6 +39,11 @@ DOUBTFUL = {
     "joined_first": f"""SELECT lag(count(*)) OVER (PARTITION BY code ORDER BY max(ts))
         FROM {SECONDS} JOIN depots USING (code) GROUP BY code, name""",
     "joined_row_number": f"SELECT row_number() OVER (PARTITION BY code ORDER BY last) FROM {JOINED}",
+    "lag_of_records": f"SELECT lag(ts) OVER (PARTITION BY id ORDER BY ts) FROM {SECONDS}",
+    "second_key": f"SELECT lead(code) OVER (ORDER BY id, ts) FROM {SECONDS}",
+    "frame_of_records": f"""SELECT count(*) OVER (PARTITION BY code ORDER BY ts RANGE INTERVAL '1 hour' PRECEDING)
+        FROM {SECONDS}""",
+    "numbered_after_a_join": f"SELECT row_number() OVER (PARTITION BY region ORDER BY last) FROM {JOINED}",
     "joined_without_order": f"SELECT lag(n) OVER (PARTITION BY code) FROM {JOINED}",
 }
 
@@ -57,6 +63,7 @@ WITHIN = {
     "latest_value": ("sum(id) OVER (ORDER BY id)", f"{LATEST} JOIN depots USING (code)", [0, 2]),
     "by_window": ("sum(n) OVER (PARTITION BY window_start ORDER BY last)", JOINED, [1, 3]),
     "by_a_copy_of_the_bound": ("sum(id) OVER (PARTITION BY window_start ORDER BY window_start, id)", LATEST, [0, 2]),
+    "records_by_window": ("count(*) OVER (PARTITION BY window_start ORDER BY ts)", f"{SECONDS} WHERE id < 2", [1, 2]),
     "items_of_a_list": (
         "max(id) OVER (PARTITION BY code ORDER BY id DESC)",
         f"(SELECT code, unnest([min(id), max(id)]) AS id FROM {SECONDS} GROUP BY code)",
@@ -84,7 +91,6 @@ TOTALS = {
 
 
 @pytest.mark.parametrize("case", TOTALS)
-@known_bug("windows-total-by-event-time-sees-one-window", match=r"\[3, 1\] == \[3, 4\]")
 def test_a_total_in_the_order_of_time_sees_earlier_windows_or_is_refused(cluster, case):
     try:
         job = cluster.api.submit(TOTALS[case], since="start")
@@ -94,3 +100,22 @@ def test_a_total_in_the_order_of_time_sees_earlier_windows_or_is_refused(cluster
         return
     found, _ = scans.windows(cluster.api, job, 2, 60)
     assert [max(int(row["v"]) for row in it["rows"]) for it in found[:2]] == [3, 4]
+
+
+@pytest.mark.parametrize("kind", ["saved", "added"])
+def test_the_status_of_a_query_says_that_its_joined_table_has_changed(cluster, tmp_path, kind):
+    def fill(region: str) -> None:
+        if kind == "saved":
+            cluster.sql(f"CREATE OR REPLACE TABLE saved AS SELECT 'a' AS code, '{region}' AS region")
+        else:
+            write(tmp_path, f"{region}.parquet", pa.table({"code": ["a"], "region": [region]}))
+
+    fill("north")
+    if kind == "added":
+        cluster.add_table("added", tmp_path)
+    job = cluster.api.submit(f"SELECT region, count(*) AS n FROM {SECONDS} JOIN {kind} USING (code) GROUP BY 1")
+    assert "warnings" not in cluster.api.json("GET", f"/v1/jobs/{job}")
+    fill("south")
+    (warning,) = cluster.api.json("GET", f"/v1/jobs/{job}")["warnings"]
+    assert warning.startswith(f"The table {kind} has changed")
+    assert warning in cluster.run("progress", job)

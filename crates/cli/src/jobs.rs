@@ -39,7 +39,7 @@ fn row(job: &JobSummary) -> Vec<Cell> {
 
 /// Prints how far a job has got, and each node's part in it.
 pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
-    let Progress { summary, error, takeovers, stats, maps, reducers, nodes, verdicts, .. } =
+    let Progress { summary, error, warnings, takeovers, stats, maps, reducers, nodes, verdicts, .. } =
         remote.client()?.progress(job).await?;
     let maps_done = maps.iter().filter(|map| map.committed == map.chunks).count();
     // A continuous job's input is unbounded, so it has a count of windows instead of a percentage.
@@ -60,6 +60,7 @@ pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
     output::print(verdicts.iter().map(|VerdictSummary { node, reason, message, remedy, seq }| {
         format!("  At cut {seq}, {node}: {}, because {message} ({reason}).", remedy.replace('_', " "))
     }))?;
+    output::print(warnings.into_iter().map(|warning| format!("Warning: {}", output::escaped(warning))))?;
     output::print(error.map(output::escaped).into_iter().chain([String::new()]))?;
     let size = |bytes: Option<u64>| bytes.map_or("-".into(), |bytes| ByteSize(bytes).to_string());
     let row = |NodeProgress { node, chunks_left, shuffle_bytes, held }: &NodeProgress| {

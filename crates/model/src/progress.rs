@@ -13,6 +13,9 @@ pub struct Progress {
     pub summary: JobSummary,
     /// Why the job failed, if it did.
     pub error: Option<String>,
+    /// Why a running continuous query's windows may not be what its SQL would give now.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
     /// The number of its latest cut.
     pub seq: u64,
     /// Whether its estimate is good enough that it no longer goes first.

@@ -226,7 +226,10 @@ pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windo
 
 /// Whether a continuous query keeps a meaning that a later edition of SQL has corrected. `tables` is as for [`load_per_window`].
 pub fn has_outdated_meaning(sql: &str, plan: &Plan, tables: &Tables) -> Result<bool> {
-    Query::is_outdated(sql, tables, plan).map_err(|error| error.pointing_into(sql))
+    let check = || {
+        Ok(Query::is_outdated(sql, tables, plan)? || continuous::is_outdated(&Query::of_job(sql, tables, plan)?, plan)?)
+    };
+    check().map_err(|error: error::Error| error.pointing_into(sql))
 }
 
 /// Describes how a query would run, as `EXPLAIN` does.

@@ -51,11 +51,13 @@ pub enum SqlEdition {
     /// A pattern matches a backslash, a `range` of dates has its last step, text is not rounded for a comparison,
     /// functions that read text as a time keep all of it, and a frame's end does not overflow.
     Third,
+    /// An empty window has its total after `DISTINCT ON` or `unnest`, and in grouping sets.
+    Fourth,
 }
 
 impl SqlEdition {
     /// The edition of new queries.
-    pub const LATEST: SqlEdition = SqlEdition::Third;
+    pub const LATEST: SqlEdition = SqlEdition::Fourth;
 }
 
 /// A branch of a `UNION ALL` that is read by map tasks.

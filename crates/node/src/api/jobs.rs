@@ -232,6 +232,12 @@ impl JobHandle {
         let mut progress = progress::of(&job, &job_state, &self.api.membership.members(), &self.api.exchange).await;
         let refusal =
             output::show_effect(self.api.saver(), job.id, &job.plan, &job_state, &mut progress.summary).await?;
+        if job_state.ending.is_none() {
+            let loader = &self.api.loader;
+            let (changed, outdated) =
+                tokio::join!(loader.changed_tables(&job.plan).boxed(), loader.outdated_meaning(&job).boxed());
+            progress.warnings = changed.into_iter().chain(outdated).collect();
+        }
         Ok(Progress { error: progress.error.or(refusal), ..progress })
     }
 

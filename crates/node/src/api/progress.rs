@@ -50,6 +50,7 @@ pub(super) async fn of(job: &Job, job_state: &JobState, members: &Members, excha
     Progress {
         summary: summary(job.id, &job.plan, job_state, members),
         error: if let Some(Ending::Failed(why)) = &job_state.ending { Some(why.clone()) } else { None },
+        warnings: Vec::new(),
         seq: job_state.commit.seq,
         usable: job_state.usable,
         takeovers: job_state.epoch.saturating_sub(1),

@@ -18,6 +18,7 @@
 //! | `saving` | makes a job's change to the saved views and tables |
 
 pub(crate) mod answer_schema;
+mod changed_tables;
 pub(crate) mod event;
 pub(crate) mod hosting;
 pub(crate) mod job;

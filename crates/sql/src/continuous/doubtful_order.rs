@@ -1,8 +1,8 @@
 //! Refuses a new query whose window function may be meant to reach across windows, by an order that [`reach`] cannot follow.
 //!
 //! [`reach`] proves that a sort key *is* a window's bound. This is the converse, a taint analysis: it finds each key that
-//! *may* stand for the window's time, through any operator. It runs only at the submit, so it never changes how a stored
-//! query replays.
+//! *may* stand for the window's time, through any operator. The event time is such a key. A stored query that would now be
+//! refused only gets a warning, so this never changes how one replays.
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -116,7 +116,24 @@ fn taints_of(plan: &LogicalPlan, event_time: &str) -> Result<Taints> {
             taints.equate(target, source.fold(Taint::default(), Taint::or), schema);
         }
     }
+    // A calendar that is joined by a range advances with the windows, as the event time does.
+    for (target, source) in ranges(plan).into_iter().flat_map(|(left, right)| [(left, right), (right, left)]) {
+        if sides.iter().zip(&inputs).any(|(side, input)| input.of(source, side.schema()).is_time()) {
+            taints.equate(target, Taint { from_event_time: true, ..Taint::default() }, schema);
+        }
+    }
     Ok(taints)
+}
+
+/// The pairs of values that a join puts in order.
+fn ranges(plan: &LogicalPlan) -> Vec<(&Expr, &Expr)> {
+    use Operator::{Gt, GtEq, Lt, LtEq};
+    let LogicalPlan::Join(join) = plan else { return Vec::new() };
+    let pairs = join.filter.iter().flat_map(split_conjunction).filter_map(|term| match term {
+        Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) => Some((&**left, &**right)),
+        _ => None,
+    });
+    pairs.collect()
 }
 
 /// The pairs of values that a join or a filter makes equal.
@@ -137,7 +154,7 @@ fn equalities(plan: &LogicalPlan) -> Vec<(&Expr, &Expr)> {
 
 /// The values of the packed row that `call` aggregates, if it does. The packer's name has a direction for each sort key,
 /// and those keys come before the values.
-fn packed_values(call: &Expr) -> Option<&[Expr]> {
+pub(super) fn packed_values(call: &Expr) -> Option<&[Expr]> {
     match call {
         Expr::Alias(alias) => packed_values(&alias.expr),
         Expr::AggregateFunction(call) => packed_values(call.params.args.first()?),
@@ -263,9 +280,10 @@ impl Taints {
         let Some(first) = order.first() else { return has_one_group && ["lag", "lead"].contains(&call.fun.name()) };
         let orders_nothing = has_one_group && !order.iter().any(|key| key.varies_in_group);
         if RANKINGS.contains(&call.fun.name()) {
-            return first.from_bound || (orders_nothing && first.from_group_time);
+            // Ranking a window's records by their time picks its first or its latest, which is meant within the window.
+            let follows_groups = self.is_joined && call.fun.name() == "row_number" && call.params.order_by[0].asc;
+            return first.from_bound || first.from_group_time && (orders_nothing || follows_groups);
         }
-        let follows_groups = self.is_joined && first.from_group_time && call.params.order_by[0].asc;
-        order.iter().any(|key| key.from_bound) || orders_nothing || follows_groups
+        order.iter().any(|key| key.is_time()) || orders_nothing
     }
 }

@@ -7,11 +7,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray, new_null_array};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::JoinType::{
     Full, Inner, Left, LeftAnti, LeftMark, LeftSemi, Right, RightAnti, RightMark, RightSemi,
 };
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use firstlight_model::SqlEdition;
 
+use super::doubtful_order::packed_values;
 use super::reach::RANKINGS;
 use crate::error::Result;
 use crate::execution::finisher::Apply;
@@ -30,19 +34,30 @@ pub(super) struct EmptyWindow {
 struct Step {
     operator: Operator,
     other_inputs: Vec<RowBatch>,
-    /// If this aggregates the whole window: its keys, over a row of the scan, and the values of its calls over no rows.
-    total: Option<(Vec<Expression>, Vec<ArrayRef>)>,
+    /// If this aggregates the whole window: those of its keys that follow from a row of the scan, and the rest of its rows.
+    total: Option<(Vec<Option<Expression>>, Total)>,
+}
+
+enum Total {
+    /// The values of the calls over no rows.
+    Plain(Vec<ArrayRef>),
+    Sets(Box<Grouping>),
 }
 
 impl EmptyWindow {
-    pub(super) fn new(path: &ScanPath, first_bound: usize) -> Result<EmptyWindow> {
-        let totals = keys_of_totals(path, first_bound);
+    pub(super) fn new(path: &ScanPath, first_bound: usize, edition: SqlEdition) -> Result<EmptyWindow> {
+        let totals = keys_of_totals(path, first_bound, edition);
         let mut steps = Vec::new();
         for (operator, keys) in path.operators.iter().zip(totals).skip(path.row_wise().len()) {
             let total = match (&operator.plan, keys) {
                 (LogicalPlan::Aggregate(node), Some(keys)) => {
-                    let keys = keys.iter().map(|key| Expression::compile(key, &path.schema));
-                    Some((keys.collect::<Result<_, _>>()?, values_of_no_rows(node)?))
+                    let keys =
+                        keys.iter().map(|key| key.as_ref().map(|it| Expression::compile(it, &path.schema)).transpose());
+                    let total = match node.group_expr[..] {
+                        [Expr::GroupingSet(_)] => Total::Sets(Box::new(Grouping::new(node, false)?)),
+                        _ => Total::Plain(values_of_no_rows(node)?),
+                    };
+                    Some((keys.collect::<Result<_, _>>()?, total))
                 }
                 _ => None,
             };
@@ -60,7 +75,7 @@ impl EmptyWindow {
         let mut may_have_rows = false;
         // The lineage from the latest aggregate, and how many of that aggregate's columns are keys.
         let mut latest: Option<(Lineage, usize)> = None;
-        for (operator, keys) in path.operators.iter().zip(keys_of_totals(path, first_bound)) {
+        for (operator, keys) in path.operators.iter().zip(keys_of_totals(path, first_bound, SqlEdition::LATEST)) {
             is_total |= keys.is_some();
             if let LogicalPlan::Aggregate(node) = &operator.plan {
                 latest = Some((Lineage::new(&node.schema), node.schema.fields().len() - node.aggr_expr.len()));
@@ -112,10 +127,17 @@ impl EmptyWindow {
             RowBatch::empty(self.path.row_wise().last().map_or(&self.path.schema, |last| last.plan.schema()));
         for Step { operator, other_inputs, total } in &self.steps {
             rows = match total {
-                Some((keys, values)) if rows.count == 0 => {
+                Some((keys, total)) if rows.count == 0 => {
                     let scanned = self.row_of_bounds(bounds);
-                    let keys = keys.iter().map(|key| key.evaluate(&scanned)).collect::<Result<Vec<_>, _>>()?;
-                    RowBatch::new([keys, values.clone()].concat(), 1).decoded()?
+                    let keys = keys.iter().map(|key| key.as_ref().map(|it| it.evaluate(&scanned)).transpose());
+                    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+                    let totals = match total {
+                        Total::Plain(values) => {
+                            Some(RowBatch::new(keys.into_iter().flatten().chain(values.clone()).collect(), 1))
+                        }
+                        Total::Sets(grouping) => grouping.sets_of_no_rows(&keys)?,
+                    };
+                    totals.unwrap_or_else(|| RowBatch::empty(operator.plan.schema())).decoded()?
                 }
                 _ => {
                     let mut inputs = other_inputs.clone();
@@ -138,27 +160,83 @@ impl EmptyWindow {
     }
 }
 
-/// For each operator that is an aggregate of the whole window, its keys as formulas over the scan.
-fn keys_of_totals(path: &ScanPath, first_bound: usize) -> Vec<Option<Vec<Expr>>> {
-    let mut lineage = Lineage::new(&path.schema);
+/// The keys of an aggregate, each as a formula over the scan if it reads only the window's bounds.
+type KeysOfBounds = Vec<Option<Expr>>;
+
+/// For each operator that is an aggregate of the whole window, its keys. Of grouping sets, only some need be.
+pub(super) fn keys_of_totals(path: &ScanPath, first_bound: usize, edition: SqlEdition) -> Vec<Option<KeysOfBounds>> {
+    let (mut lineage, sees_all) = (Lineage::new(&path.schema), edition >= SqlEdition::Fourth);
     let keys_of = |operator: &Operator| {
-        let keys = match &operator.plan {
-            LogicalPlan::Aggregate(node) if !matches!(node.group_expr[..], [Expr::GroupingSet(_)]) => {
-                Some(Vec::from_iter(node.group_expr.iter().map(|key| lineage.origin(key))))
+        let node = match &operator.plan {
+            LogicalPlan::Aggregate(node) => node,
+            LogicalPlan::Unnest(unnest) if sees_all => {
+                let is_copied = |at: usize| {
+                    !unnest.list_type_columns.iter().any(|&(list, _)| list == at)
+                        && !unnest.struct_type_columns.contains(&at)
+                };
+                let copies =
+                    unnest.dependency_indices.iter().map(|&at| is_copied(at).then(|| lineage.columns[at].clone()));
+                let copies = Vec::from_iter(copies);
+                lineage.pass(operator);
+                for (origin, copy) in lineage.columns.iter_mut().zip(copies) {
+                    *origin = copy.unwrap_or(origin.clone());
+                }
+                return None;
             }
-            _ => None,
+            _ => {
+                lineage.pass(operator);
+                return None;
+            }
         };
+        let has_sets = matches!(node.group_expr[..], [Expr::GroupingSet(_)]);
+        let keys =
+            if has_sets { grouping_set_to_exprlist(&node.group_expr).ok()? } else { node.group_expr.iter().collect() };
+        let keys = Vec::from_iter(keys.into_iter().map(|key| lineage.origin(key)));
+        // `DISTINCT ON` picks one of its group's packed rows, and they all have the same bounds.
+        let picked =
+            node.aggr_expr.iter().map(|call| packer_of(call).filter(|_| sees_all).map(|it| lineage.origin(it)));
+        let picked = Vec::from_iter(picked);
         lineage.pass(operator);
-        let keys = keys?;
-        // A later aggregate may group by these again, as that of a distinct count does.
-        lineage.columns[..keys.len()].clone_from_slice(&keys);
+        if !has_sets {
+            // A later aggregate may group by these again, as that of a distinct count does.
+            for (origin, known) in lineage.columns.iter_mut().zip(keys.iter().cloned().map(Some).chain(picked)) {
+                *origin = known.unwrap_or(origin.clone());
+            }
+        }
         let of_bounds = |key: Origin| {
-            let reads_only_bounds = lineage.sources(&key).iter().all(|&source| path.columns[source] >= first_bound);
-            if let (Origin::Formula(formula), true) = (key, reads_only_bounds) { Some(formula) } else { None }
+            let formula = unpacked(key.formula()?);
+            columns_of(&formula, &path.schema).iter().all(|&at| path.columns[at] >= first_bound).then_some(formula)
         };
-        keys.into_iter().map(of_bounds).collect()
+        let keys = Vec::from_iter(keys.into_iter().map(of_bounds));
+        let is_total =
+            if has_sets { sees_all && keys.iter().any(Option::is_some) } else { keys.iter().all(Option::is_some) };
+        is_total.then_some(keys)
     };
     path.operators.iter().map(keys_of).collect()
+}
+
+/// The expression that packs the rows which `call` picks from, if it does.
+fn packer_of(call: &Expr) -> Option<&Expr> {
+    match call {
+        Expr::Alias(alias) => packer_of(&alias.expr),
+        Expr::AggregateFunction(call) => call.params.args.first().filter(|row| packed_values(row).is_some()),
+        _ => None,
+    }
+}
+
+/// `formula`, with each value that it takes out of a packed row replaced by the one that went in.
+fn unpacked(formula: Expr) -> Expr {
+    let value = |part: &Expr| match part {
+        Expr::ScalarFunction(call) => {
+            let place = call.name().strip_prefix("value")?.parse::<usize>().ok()?;
+            let Expr::ScalarFunction(unpacker) = call.args.first()? else { return None };
+            packed_values(unpacker.args.first()?)?.get(place).cloned()
+        }
+        _ => None,
+    };
+    let replaced =
+        formula.clone().transform_up(|part| Ok(value(&part).map_or(Transformed::no(part), Transformed::yes)));
+    replaced.map_or(formula, |it| it.data)
 }
 
 fn values_of_no_rows(node: &Aggregate) -> Result<Vec<ArrayRef>> {

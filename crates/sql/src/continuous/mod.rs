@@ -30,7 +30,7 @@ use firstlight_compute::Request;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Carried, Coverage, MapOutput, Page, Pages, Program, ProgramAnswer};
 use firstlight_model::api::Column;
-use firstlight_model::{BlockId, Chunk, Failure, Pane, Plan, WindowId, Windowing};
+use firstlight_model::{BlockId, Chunk, Failure, Pane, Plan, SqlEdition, WindowId, Windowing};
 use firstlight_storage::tables::Table;
 
 use self::across::AcrossWindows;
@@ -45,7 +45,7 @@ use crate::execution::output::exact;
 use crate::language::{BOUNDS, Query, Tables, WINDOWED, WindowCall};
 use crate::operators::limits::MAX_ROWS;
 use crate::operators::lineage::{Lineage, Origin};
-use crate::operators::{ScanPath, local};
+use crate::operators::{Operator, ScanPath, local};
 use crate::planning::{sample, sizing};
 
 /// An alert may be for working hours only. 24 probes that are seven hours apart meet every hour, and every day of the week.
@@ -85,6 +85,18 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, call: &Win
         sample::within_work_limit(|| refuse_alert_on_silence(query, &plan, call.windowing))?;
     }
     Ok(plan)
+}
+
+/// Whether a stored query gives other windows than a new one would, or would now be refused, though its plan is the same.
+pub(super) fn is_outdated(query: &Query, plan: &Plan) -> Result<bool> {
+    let (split, Some(call)) = (split_of(&query.plan)?, &query.window_call) else { return Ok(false) };
+    let totals = |edition| empty::keys_of_totals(&split.path, first_bound(&split), edition);
+    let is_doubtful = |operator: &Operator| doubtful_order::refuse(&operator.plan, &call.time).is_err();
+    let sees_one_window =
+        !plan.planner.reaches_across_windows && !AcrossWindows::of(&split.on_coordinator).is_ok_and(|it| it.is_empty());
+    Ok(sees_one_window
+        || split.on_coordinator.iter().any(is_doubtful)
+        || call.windowing.keeps_empty && totals(plan.planner.edition) != totals(SqlEdition::LATEST))
 }
 
 /// Refuses a query whose condition would pass an empty window. It is meant to fire when the records stop, and never would.
@@ -180,7 +192,10 @@ impl WindowProgram {
             mapper: Mapper::new(&split, plan)?,
             answers: AnswerBuilder::unscaled(&split, plan, query.columns.clone())?,
             across: AcrossWindows::of(reaching)?,
-            empty: windowing.keeps_empty.then(|| EmptyWindow::new(&split.path, first_bound)).transpose()?,
+            empty: windowing
+                .keeps_empty
+                .then(|| EmptyWindow::new(&split.path, first_bound, plan.planner.edition))
+                .transpose()?,
             columns: query.columns.clone(),
             schema: answer_schema(query)?,
             windowing,

@@ -232,15 +232,27 @@ impl Grouping {
             Mode::Plain if page.rows() == 0 && self.keys.is_empty() => {
                 Ok(RowBatch::new(self.aggregation.empty_result()?.1, 1))
             }
-            Mode::Sets { key_types, sets, values_of_no_rows } if page.rows() == 0 => {
-                let grand_totals = sets.iter().filter(|set| !set.included.contains(&true)).map(|set| {
-                    let keys: Vec<ArrayRef> = key_types.iter().map(|key| new_null_array(key, 1)).collect();
-                    Ok(RowBatch::new([set.keys(&keys, key_types, 1)?, values_of_no_rows.clone()].concat(), 1))
-                });
-                RowBatch::concat(&grand_totals.collect::<Result<Vec<_>>>()?)?.map_or_else(|| self.evaluate(&page), Ok)
+            Mode::Sets { .. } if page.rows() == 0 => {
+                self.sets_of_no_rows(&[])?.map_or_else(|| self.evaluate(&page), Ok)
             }
             _ => self.evaluate(&page),
         }
+    }
+
+    /// The totals of an empty input: a row for each grouping set that has no keys but those whose one value is `known`.
+    pub(crate) fn sets_of_no_rows(&self, known: &[Option<ArrayRef>]) -> Result<Option<RowBatch>> {
+        let Mode::Sets { key_types, sets, values_of_no_rows } = &self.mode else { return Ok(None) };
+        let known = |place: usize| known.get(place).cloned().flatten();
+        let keys =
+            key_types.iter().enumerate().map(|(place, key)| known(place).unwrap_or_else(|| new_null_array(key, 1)));
+        let keys = Vec::from_iter(keys);
+        let is_total =
+            |set: &&KeySet| set.included.iter().enumerate().all(|(place, &has)| !has || known(place).is_some());
+        let totals = sets
+            .iter()
+            .filter(is_total)
+            .map(|set| Ok(RowBatch::new([set.keys(&keys, key_types, 1)?, values_of_no_rows.clone()].concat(), 1)));
+        Ok(RowBatch::concat(&totals.collect::<Result<Vec<_>>>()?)?)
     }
 }
 
