@@ -4,14 +4,19 @@ Grafana, Metabase and DBeaver are not run here. The queries have the constructs 
 """
 
 from collections.abc import Iterator
+from contextlib import closing
 from datetime import UTC, date, datetime
+from functools import partial
 
 import psycopg
+import psycopg2
 import pytest
+import sqlalchemy
 from psycopg import errors
 
 from support import data, endless
 from support.cluster import Cluster, running_cluster
+from support.pause_points import between_cuts
 
 SHIFTS = """SELECT 7 AS "Bay no", TIMESTAMPTZ '2026-12-01 20:00:00Z' AS began, TIMESTAMP '2026-12-01 20:00' AS due"""
 
@@ -102,6 +107,32 @@ def test_unchanged_sql_gets_an_estimate_with_its_intervals(cluster, by):
         assert db.execute("SELECT 1 AS up").fetchall() == [{"up": 1}]
         db.execute("SET firstlight.intervals = off")
         assert db.execute(sql).fetchall() == [exact]
+
+
+@pytest.mark.parametrize(
+    ("intervals", "options", "through_sqlalchemy", "may_stop"),
+    [
+        (True, "", False, True),
+        (False, "", False, False),
+        (True, "-cfirstlight.intervals=off", False, False),
+        (True, "", True, False),
+        (True, "-cfirstlight.until_error=10%", True, True),
+    ],
+)
+def test_a_tokens_estimates_go_only_where_their_marks_do(
+    cluster, tmp_path, intervals, options, through_sqlalchemy, may_stop
+):
+    """Superset connects through SQLAlchemy, and drops both the notice and the further columns."""
+    parcels = data.write_parquet_folder(tmp_path, data.select("FROM range(400000)"), 4000)
+    cluster.add_sampled_table("parcels", parcels, "1/16")
+    grant = {"user": "board", "role": "analyst", "until_error": "10%", "intervals": intervals}
+    token = cluster.api.json("POST", "/v1/tokens", grant)["token"]
+    open_connection = partial(psycopg2.connect, cluster.nodes[0].postgres, password=token, options=options)
+    engine = sqlalchemy.create_engine("postgresql+psycopg2://", creator=open_connection, poolclass=sqlalchemy.NullPool)
+    with closing(engine.raw_connection() if through_sqlalchemy else open_connection()) as db:
+        db.cursor().execute(f"SELECT count(*) FROM parcels {between_cuts(4)}")
+    assert (cluster.api.json("GET", "/v1/jobs")[-1]["state"] == "stopped") == may_stop
+    cluster.run("table", "drop", "parcels")
 
 
 def test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone(cluster):

@@ -22,7 +22,7 @@ pub enum TokenCommand {
         /// analyst: query. programmer: also run programs. ingest: only append to streams. administrator: anything
         #[arg(long, default_value_t = Role::Analyst)]
         role: Role,
-        /// On the PostgreSQL port, answer with the first estimate that is this tight, such as 2%
+        /// On the PostgreSQL port, answer with the first estimate that is this tight, such as 2%. It needs --intervals
         #[arg(long, value_name = "SHARE")]
         until_error: Option<Fraction>,
         /// On the PostgreSQL port, add each aggregate's 95% interval, and the coverage, as further columns

@@ -15,6 +15,8 @@ use crate::auth::Caller;
 
 const UNTIL_ERROR: &str = "firstlight.until_error";
 const INTERVALS: &str = "firstlight.intervals";
+/// An engine of SQLAlchemy gives no name, but begins with this. Superset, which uses it, charts only its own columns.
+const SQLALCHEMY_PROBE: &str = "select pg_catalog.version()";
 const TIME_ZONE: &str = "timezone";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const ISOLATION: &str = "transaction_isolation";
@@ -82,6 +84,10 @@ pub(crate) struct SessionSettings {
     /// The overrides as they were at `BEGIN`, and then at each named savepoint. Empty outside a transaction.
     savepoints: Vec<(String, Overrides)>,
     has_failed: bool,
+    /// The token's `until_error`, unless the client has asked for its own when connecting.
+    token_error: Option<String>,
+    /// Whether the client is known to drop notices, and columns that it did not ask for.
+    drops_marks: bool,
 }
 
 /// What a savepoint restores: what `SET` and `SET LOCAL` have changed, and how far the transaction's edits had got.
@@ -102,14 +108,17 @@ impl SessionSettings {
             committed: Overrides::default(),
             savepoints: Vec::new(),
             has_failed: false,
+            token_error: caller.until_error.map(String::from),
+            drops_marks: false,
         };
-        settings.initial.extend(caller.until_error.map(|error| (UNTIL_ERROR.to_owned(), error.into())));
+        settings.initial.extend(settings.token_error.clone().map(|error| (UNTIL_ERROR.to_owned(), error)));
         settings.initial.extend(caller.intervals.then(|| (INTERVALS.to_owned(), "on".to_owned())));
         let options = asked.get("options").into_iter().flat_map(|options| options.split_whitespace());
         let options = options.filter_map(|it| it.trim_start_matches("-c").trim_start_matches("--").split_once('='));
         // Only the last value of each counts, so that `options` can overrule the time zone that JDBC always sends.
         let asked = asked.iter().map(|(name, value)| (&**name, &**value)).chain(options);
         let asked: BTreeMap<_, _> = asked.map(|(name, value)| (name.to_lowercase().replace('-', "_"), value)).collect();
+        settings.token_error.take_if(|_| asked.contains_key(UNTIL_ERROR));
         for (name, value) in asked {
             if !["user", "database", "options"].contains(&&*name) {
                 settings.set(&name, Some(value), false)?;
@@ -239,9 +248,17 @@ impl SessionSettings {
         self.current.edit_count = count;
     }
 
-    /// How tight an estimate must be to serve as the answer, if one may.
+    /// How tight an estimate must be to serve as the answer, if one may. A client that has only its token's setting
+    /// has not asked for estimates, and may well ignore their notice. So it gets them only if their rows are marked too.
     pub(crate) fn until_error(&self) -> Option<Fraction> {
-        fraction(self.get(UNTIL_ERROR).ok()?).ok()?
+        let value = self.get(UNTIL_ERROR).ok()?;
+        let is_marked = self.wants_intervals() && !self.drops_marks;
+        fraction(value).ok()?.filter(|_| is_marked || self.token_error.as_deref() != Some(value))
+    }
+
+    /// Learns what it can of the client from the text of one of its statements.
+    pub(crate) fn note_statement(&mut self, sql: &str) {
+        self.drops_marks |= sql == SQLALCHEMY_PROBE;
     }
 
     /// Whether answers have their intervals and coverage as further columns.

@@ -229,7 +229,8 @@ impl<'a> Session<'a> {
         self.deadline = self.settings.statement_timeout().and_then(|limit| Instant::now().checked_add(limit));
     }
 
-    async fn split(&self, text: String) -> Result<Vec<Statement>> {
+    async fn split(&mut self, text: String) -> Result<Vec<Statement>> {
+        self.settings.note_statement(&text);
         if text.len() <= SHORT_TEXT_BYTES {
             return Statement::split(&text);
         }
