@@ -12,7 +12,6 @@ import pytest
 
 from support.api import RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.files import folder_of
@@ -50,7 +49,6 @@ def test_a_killed_member_of_a_pipeline_never_shortens_an_answer(tmp_path, trigge
 
 
 @pytest.mark.parametrize("length", [3000, 3_000_000], ids=["control", "long-value"])
-@known_bug("security-cancelled-regex-restarts-a-node", match="True = happens")
 def test_a_cancelled_regular_expression_restarts_no_node(tmp_path, length):
     text = f"repeat('a', CASE WHEN id = 7 THEN {length} ELSE 1 END)"
     with guarded(tmp_path, threads=1) as cluster:

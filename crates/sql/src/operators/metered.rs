@@ -22,7 +22,7 @@ use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Col
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
 use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, spend, widest};
-use super::{RowBatch, sizes};
+use super::{RowBatch, long_replace, sizes};
 
 type Physical = Arc<dyn PhysicalExpr>;
 
@@ -209,6 +209,16 @@ impl Arguments {
         }
     }
 
+    /// Whether these are the arguments of a `regexp_replace` with flags, whose text is long in this row.
+    fn replaces_in_long_text(&self, row: usize) -> bool {
+        let bytes = |text: &ColumnarValue| match text {
+            ColumnarValue::Array(array) => bytes_in(array, row..row + 1),
+            ColumnarValue::Scalar(scalar) => scalar_bytes(scalar),
+        };
+        matches!((self.cost, &self.values[..]), (Cost::Matches { substitutes: Some(2) }, [text, _, _, _])
+            if bytes(text) > long_replace::LONG_BYTES)
+    }
+
     /// Upper bounds on the bytes that a step over `rows` allocates, and the comparisons that it makes.
     fn cost_of(&self, rows: Range<usize>) -> (usize, usize) {
         let bytes = |value: &ColumnarValue| match value {
@@ -283,12 +293,26 @@ impl Metered {
         Ok(ColumnarValue::Array(sizes::take(&results, &UInt32Array::from(places))?))
     }
 
+    /// The result for one row, if that is a `regexp_replace` which the kernel might take too long over.
+    fn replace_in_long_text(&self, arguments: &Arguments, row: usize) -> Result<Option<ArrayRef>> {
+        let call = self.node.downcast_ref::<ScalarFunctionExpr>().filter(|_| arguments.replaces_in_long_text(row));
+        let Some(call) = call else { return Ok(None) };
+        let of_row = arguments.values.iter().map(|value| match value {
+            ColumnarValue::Array(array) => Ok(array.slice(row, 1)),
+            ColumnarValue::Scalar(scalar) => scalar.to_array(),
+        });
+        long_replace::replace_all(&of_row.collect::<Result<Vec<_>>>()?, call.return_type())
+    }
+
     fn evaluate_in_steps(&self, arguments: &Arguments, count: usize) -> Result<ColumnarValue> {
         let (kernel, input) = over_values(&self.node, &arguments.values, count)?;
         // All the arguments are constants, so the kernel runs once.
         if input.num_columns() == 0 {
             arguments.admit(0..1)?;
-            return kernel.evaluate(&input);
+            return match self.replace_in_long_text(arguments, 0)? {
+                Some(text) => ScalarValue::try_from_array(&text, 0).map(ColumnarValue::Scalar),
+                None => kernel.evaluate(&input),
+            };
         }
 
         let same_pattern =
@@ -299,7 +323,18 @@ impl Metered {
         while start < count || parts.is_empty() {
             let last_pattern = same_pattern.partition_point(|rows| rows.end <= start) + PATTERNS_IN_A_STEP - 1;
             let end = same_pattern.get(last_pattern).map_or(count, |rows| rows.end);
-            let rows = arguments.admit(start..end.min(start + max_rows))?;
+            let end = end.min(start + max_rows);
+            // A long text takes a step of its own.
+            let end =
+                (start..end).find(|&row| arguments.replaces_in_long_text(row)).map_or(end, |row| row.max(start + 1));
+            let rows = arguments.admit(start..end)?;
+            if !rows.is_empty()
+                && let Some(text) = self.replace_in_long_text(arguments, start)?
+            {
+                parts.push(text);
+                start += 1;
+                continue;
+            }
             if rows.len() == count {
                 return kernel.evaluate(&input);
             }

@@ -28,6 +28,7 @@ mod key_filter;
 pub(crate) mod limits;
 pub(crate) mod lineage;
 pub(crate) mod local;
+mod long_replace;
 mod metered;
 mod metered_window;
 mod monotone;
