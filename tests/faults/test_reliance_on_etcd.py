@@ -33,7 +33,6 @@ def test_what_was_saved_keeps_its_name(tmp_path, etcd, kind, triggered):
 
 
 @pytest.mark.parametrize("path", [control("/healthz"), "/readyz"])
-@known_bug("security-readyz-loads-etcd", match="each burst of 100 requests cost")
 def test_a_caller_with_no_token_cannot_load_etcd(tmp_path, etcd, path):
     def reads() -> float:
         metrics = Api(etcd.members[0].url, None).text("GET", "/metrics")

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use firstlight_model::Failure;
 use firstlight_model::api::NodeSummary;
+use firstlight_storage::meta::SharedRead;
 use firstlight_transport::Exchange;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,8 @@ use crate::operations::monitor::Monitor;
 
 const DRAIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const DRAIN_POLL_PERIOD: Duration = Duration::from_millis(50);
+/// Anyone may ask whether a node is ready, so all who ask within this time share one read of the metadata store.
+const LEASE_READ_AGE_MAX: Duration = Duration::from_millis(250);
 
 /// The status of this node and of its cluster.
 #[derive(Clone)]
@@ -25,6 +28,7 @@ pub struct ClusterApi {
     pub(crate) exchange: Exchange,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) draining: CancellationToken,
+    pub(crate) lease_read: Arc<SharedRead<bool>>,
 }
 
 impl ClusterApi {
@@ -38,9 +42,9 @@ impl ClusterApi {
         self.draining.is_cancelled() || self.membership.is_leaving()
     }
 
-    /// Asks the metadata store whether this node still holds its lease as a member.
+    /// Whether this node held its lease as a member a moment ago, by the metadata store.
     pub async fn holds_lease(&self) -> Result<bool, Failure> {
-        self.membership.is_alive(self.membership.id()).await
+        self.lease_read.get(LEASE_READ_AGE_MAX, self.membership.is_alive(self.membership.id())).await
     }
 
     /// The members. With `with_load`, each is asked how busy it is, and one that does not reply is listed without.

@@ -186,6 +186,7 @@ impl Wiring {
                 exchange: self.exchange,
                 monitor,
                 draining: self.lifecycle.draining.clone(),
+                lease_read: Arc::default(),
             },
             compute: ComputeApi { pool: self.pool, records: self.records },
             tasks: Tasks(self.lifecycle),
