@@ -1,6 +1,6 @@
 # On Ray, restarting a node overwrites new secrets with the old ones
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 4
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -12,4 +12,4 @@ the old authority, and the operator's new `ca.key` was overwritten by the old, w
 **Cause.** The monitor reads the secrets once, at its start (`LauncherRequest::new`), and `NodeAgent.install` writes that copy before it starts a node, on the monitor's own
 machine too. So passwords and renewed certificates go back as well. By reading, a file that was deleted from `DIR/secrets` also stays on the other machines.
 
-**Tried.** Nothing yet.
+**Fix.** The monitor reads `DIR/secrets` each second, and never writes it. Every other machine's copy is made equal to it, which also deletes files.

@@ -13,7 +13,6 @@ from support.bugs import known_bug
 from support.processes import Pid, kill, wait_until
 from support.scans import within
 
-OVERWRITTEN = known_bug("security-ray-puts-old-secrets-back", match="the old authority is back")
 NEW_TOKEN = known_bug("ray-new-token-strands-the-nodes", match="has yet to free")
 RESTORED = known_bug("ray-restored-secrets-make-a-new-cluster", match="the restored token was overwritten")
 
@@ -41,7 +40,7 @@ def comes_up(cluster, *options: str) -> bool:
         return up.wait() == 0
 
 
-@pytest.mark.parametrize("case", [pytest.param("restart_only", marks=OVERWRITTEN), "control"])
+@pytest.mark.parametrize("case", ["restart_only", "control"])
 def test_a_new_authority_stays_when_the_nodes_are_restarted(tmp_path, case):
     with ray_cluster(tmp_path, HOSTS[:1]) as (_, cluster):
         (node,), secrets = cluster.nodes, cluster.folder / "secrets"

@@ -22,7 +22,7 @@ use crate::paths::absolute;
 pub const SECRETS: &str = "secrets";
 /// The subfolder that holds each node's own folder.
 pub const NODES: &str = "nodes";
-pub const FILE_NAME: &str = "cluster.json";
+const FILE_NAME: &str = "cluster.json";
 
 /// One cluster, on this machine or on Ray.
 #[derive(Clone, Serialize, Deserialize)]

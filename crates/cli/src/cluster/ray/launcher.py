@@ -35,6 +35,7 @@ CONNECT_TIMEOUT_S = 30
 STOP_TIMEOUT_S = 10
 CHECK_TIMEOUT_S = 30
 PERIOD_S = 1
+MANIFEST = "cluster.json"
 
 # The rest is for the page cache and for Ray's own workers.
 MEMORY_SHARE = 0.9
@@ -55,6 +56,7 @@ class NodeAgent:
     def ensure_node(self, request: dict, budget: list[str], binary_ref: list) -> dict:
         """Starts the node unless it runs, and describes it. Ray fetches a reference in a list only on `ray.get`."""
         self.take_name()
+        self.copy_secrets(request)
         host = self.address if request["is_networked"] else "127.0.0.1"
         host = f"[{host}]" if ":" in host else host
         if life := self.lock(self.run_file("life")):
@@ -80,8 +82,10 @@ class NodeAgent:
             deadline = time.monotonic() + STOP_TIMEOUT_S / 2
             while self.is_running() and time.monotonic() < deadline:
                 time.sleep(0.02)
-        is_launch_machine = (self.folder / "cluster.json").exists()
-        for shipped in [*self.folder.glob("bin/*"), *([] if is_launch_machine else self.folder.glob("secrets/*"))]:
+        for shipped in [
+            *self.folder.glob("bin/*"),
+            *([] if self.is_launch_machine() else self.folder.glob("secrets/*")),
+        ]:
             shipped.unlink(missing_ok=True)
         return self.name
 
@@ -110,10 +114,22 @@ class NodeAgent:
             post.write_text(session)
         return claim
 
+    def is_launch_machine(self) -> bool:
+        return (self.folder / "secrets" / MANIFEST).exists() or (self.folder / MANIFEST).exists()
+
+    def copy_secrets(self, request: dict) -> None:
+        """Keeps this machine's secrets as the operator's are now. Those are the originals, and are never written."""
+        folder, wanted = self.folder / "secrets", {name: bytes(text) for name, text in request["secrets"].items()}
+        found = read_secrets(folder)
+        if not self.is_launch_machine():
+            wanted = request["folder_secrets"] | wanted
+            for name in found.keys() - wanted.keys():
+                (folder / name).unlink(missing_ok=True)
+        for name, text in wanted.items() - found.items():
+            write_atomically(folder / name, text, 0o600)
+
     def install(self, request: dict, binary_ref: list) -> Path:
-        """Always rewrites the secrets and the binary: after a power loss, a file may exist without its contents."""
-        for name, text in request["secrets"].items():
-            write_atomically(self.folder / "secrets" / name, bytes(text), 0o600)
+        """Always rewrites the binary: after a power loss, a file may exist without its contents."""
         binary = self.folder / "bin" / f"firstlight-{request['build']}"
         write_atomically(binary, ray.get(binary_ref[0]), 0o700)
         return binary
@@ -208,8 +224,18 @@ def environment(request: dict) -> dict[str, str]:
     return {name: value for name, value in os.environ.items() if not name.startswith("RAY_")} | request["variables"]
 
 
+def read_secrets(folder: Path) -> dict[str, bytes]:
+    """The manifest holds the administrator's token, so it is left out. Nodes get only the token's digest."""
+    secrets = {}
+    for file in folder.glob("[!.]*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            secrets[file.name] = file.read_bytes()
+    secrets.pop(MANIFEST, None)
+    return secrets
+
+
 def write_atomically(path: Path, contents: bytes, mode: int) -> None:
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as draft:
         draft.write(contents)
         os.fchmod(draft.fileno(), mode)
     os.replace(draft.name, path)
@@ -257,7 +283,12 @@ def monitor(request: dict, report) -> None:
     """No machine is waited for, so one that is frozen or full holds up no other."""
     binary_ref = [ray.put(Path(request["binary"]).read_bytes())]
     agents, calls, states = {}, {}, {}
+    secrets = Path(request["folder"]) / "secrets"
+    request["folder_secrets"] = read_secrets(secrets)
     while True:
+        # Without its manifest the folder is lost or being restored, and the other machines keep what they have.
+        if (secrets / MANIFEST).exists():
+            request["folder_secrets"] = read_secrets(secrets)
         alive = machines()
         for key, machine in alive.items():
             address = machine["NodeManagerAddress"]

@@ -13,7 +13,7 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::cluster::folder::ClusterFolder;
 use crate::cluster::up::common_options;
-use crate::manifest::{self, ClusterManifest, NodeEntry};
+use crate::manifest::{ClusterManifest, NodeEntry};
 
 /// The ports for nodes lie between those of Ray's workers, which end at 19999, and the kernel's ephemeral range. So neither
 /// can take the port of a node that is down.
@@ -50,6 +50,7 @@ struct LauncherRequest {
     memory: Option<u64>,
     options: Vec<String>,
     variables: BTreeMap<String, String>,
+    /// Those that are not in the secrets folder, which the launcher reads for itself.
     secrets: BTreeMap<String, Vec<u8>>,
 }
 
@@ -110,13 +111,6 @@ impl LauncherRequest {
     fn new(task: LauncherTask, folder: &ClusterFolder, manifest: &ClusterManifest) -> Result<LauncherRequest> {
         let (settings, digest) = (&manifest.settings, firstlight_node::digest_of(manifest.token.as_bytes()));
         let mut secrets = BTreeMap::new();
-        for file in fs::read_dir(folder.secrets())? {
-            let (file, is_shared) = (file?, |name: &str| name != manifest::FILE_NAME && !name.starts_with('.'));
-            // The manifest holds the administrator's token, so it is not copied. Nodes get only the token's digest.
-            if let Some(name) = file.file_name().to_str().filter(|name| is_shared(name)) {
-                secrets.insert(name.to_owned(), fs::read(file.path())?);
-            }
-        }
         let mut options = common_options(folder, manifest);
         if let Some(path) = &settings.kafka_properties {
             secrets.insert(KAFKA_PROPERTIES.to_owned(), fs::read(path).with_context(|| format!("cannot read {path}"))?);
