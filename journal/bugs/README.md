@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 77 | 3 |
-| Wrong answers | 315 | 29 |
+| Wrong answers | 323 | 23 |
 | Crashes and hangs | 77 | 17 |
-| Security | 26 | 5 |
+| Security | 30 | 3 |
 | Other broken promises | 187 | 61 |
-| **All** | 682 | 115 |
+| **All** | 694 | 107 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -153,20 +153,21 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The shell runs other SQL than it was given](clients-shell-rewrites.md) | fixed | clients 16 |
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
 | [A pandas frame has an integer for a timestamp with nanoseconds inside a struct](clients-struct-time-is-an-integer.md) | fixed | new |
+| [A tool that hides both notices and further columns shows a dashboard token's estimates as if they were exact](clients-token-estimates-are-unmarked.md) | **open** | new, in `3d0ee349` |
 | [On the PostgreSQL port, a parameter loses its offset if it is compared with a mix of dates and instants](clients-untyped-instant-loses-its-offset.md) | fixed | new |
 | [On the PostgreSQL port, a timestamp parameter inside `coalesce` or `CASE` is moved by its offset, if it meets a stream or a text file](clients-untyped-time-is-moved.md) | fixed | new |
 | [Without a sample, a few misdated rows double an estimate by month, and make a stop by `t > x` wrong](estimates-coarse-times-with-misdated-rows.md) | fixed | new, in `6bb287f8` |
 | [A mean, a `lag` or a sum of means over groups has a narrow, wrong interval if the sample lacks a small group](estimates-frame-lacks-a-group.md) | **open** | new, in `6bb287f8` |
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
 | [`--until-error` stops while a `HAVING` on a sum of mostly zeros hides large groups](estimates-having-on-zeros-hides-groups.md) | fixed | new, in `6bb287f8` |
-| [With no `LIMIT`, `--until-error` may stop with its rows in the wrong order, if they are sorted by an aggregate that is not selected](estimates-hidden-order-without-a-limit.md) | **open** | new, in `6bb287f8` |
+| [With no `LIMIT`, `--until-error` may stop with its rows in the wrong order, if they are sorted by an aggregate that is not selected](estimates-hidden-order-without-a-limit.md) | fixed | new, in `6bb287f8` |
 | [`--until-error` stops a top-k on the wrong rows if its ranking is not selected](estimates-hidden-ranking-stops-early.md) | fixed | new, in `6bb287f8` |
 | [Without a sample, an hour is called exact while an unread block holds some of it](estimates-hour-is-exact-too-soon.md) | fixed | new, in `6bb287f8` |
 | [An estimate by ids has no room for an id that a file not yet sampled makes up to eight times the largest](estimates-id-grown-under-eightfold.md) | **open** | new, in `6bb287f8` |
 | [With `--sample-by`, `unseen` was too small for a key that recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) | fixed | new |
 | [A large id in a file that is not yet sampled is left out of estimates by ids](estimates-large-id-in-a-new-file.md) | fixed | new, in `6bb287f8` |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
-| [`--until-error` stops with wrong rows if a `QUALIFY`, or a later filter or join, passes every group so far](estimates-late-filter-that-hides-nothing.md) | **open** | new |
+| [`--until-error` stops with wrong rows if a `QUALIFY`, or a later filter or join, passes every group so far](estimates-late-filter-that-hides-nothing.md) | fixed | new |
 | [`--until-error` stops with the wrong groups under `ORDER BY row_number() OVER () LIMIT` of a sorted subquery](estimates-limit-by-a-bare-row-number.md) | fixed | new |
 | [An early value mixed scaled and unscaled inputs, and could pass for a usable estimate](estimates-mixed-scales.md) | fixed | new |
 | [Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs](estimates-nan-in-an-unread-block.md) | fixed | samples 10 |
@@ -180,8 +181,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A remainder or a sine of an estimate has an interval that means nothing](estimates-remainder-has-a-false-interval.md) | fixed | new |
 | [The remainder of a median still has an interval that means nothing](estimates-remainder-of-a-median.md) | fixed | new |
 | [From blocks, a key of time that is true of NULL or of a short span gets narrow intervals that are far off](estimates-rows-outside-their-time-stratum.md) | fixed | new |
-| [`--until-error` stops with wrong rows on a `NOT IN`, a `HAVING` or a top-k above joined aggregates or a sum of sums](estimates-second-aggregate-is-not-judged.md) | **open** | new |
+| [`--until-error` stops with wrong rows on a `NOT IN`, a `HAVING` or a top-k above joined aggregates or a sum of sums](estimates-second-aggregate-is-not-judged.md) | fixed | new |
 | [Without a sample, estimates by day ignore rows with no date, and stop without their group](estimates-strata-ignore-null-dates.md) | fixed | new, in `6bb287f8` |
+| [The top rows of a sample are called `usable`](estimates-top-rows-are-called-usable.md) | fixed | new, in `3d0ee349` |
 | [Without a sample, an interval by two different time columns may lack room for an unread block](estimates-two-time-columns.md) | **open** | new, in `6bb287f8` |
 | [A union's estimate counts a later branch's renamed files twice, and stops](estimates-union-counts-renamed-files.md) | fixed | new, in `6bb287f8` |
 | [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
@@ -189,7 +191,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [With `--sample-by`, counts of the rows read so far were shown as estimates](estimates-unscaled-keys.md) | fixed | samples 8 |
 | [A weighted sum of groups stops at half its value, with a narrow interval](estimates-weighted-groups-omit-the-unseen.md) | fixed | new, in `6bb287f8` |
 | [A mean of weighted means, or a weight behind a threshold, has no room for a missing group](estimates-weighted-means-omit-the-unseen.md) | fixed | new, in `6bb287f8` |
-| [An estimate shows `row_number()`, or another window function of its groups' keys, as if it were exact](estimates-window-of-keys-passes-for-exact.md) | **open** | new |
+| [An estimate shows `row_number()`, or another window function of its groups' keys, as if it were exact](estimates-window-of-keys-passes-for-exact.md) | fixed | new |
 | [Outer joins count some rows twice and drop others if a node dies while the table's sample is out of reach](jobs-rerun-places-rows-by-position.md) | fixed | new, in `6bb287f8` |
 | [A job that starts again after an upgrade gets another `now()`](jobs-restart-has-another-now.md) | fixed | new, in `6bb287f8` |
 | [A job that starts again after an upgrade can read another table of the same name](jobs-restart-reads-another-table.md) | fixed | new |
@@ -427,7 +429,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An upgrade changes a running query's casts to `INTERVAL`, and the maps in its published windows](upgrade-intervals-and-maps-change.md) | fixed | new, and never released |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
 | [A continuous query starts on a joined table that lacks a file, and shows none of its warnings](windows-drop-their-tables-warnings.md) | fixed | new, in `6bb287f8` |
-| [An alert for silence never fires if it counts after `DISTINCT ON` or `unnest`, or groups by `window_start, ROLLUP(…)`](windows-empty-window-loses-its-total.md) | **open** | new |
+| [An alert for silence never fires if it counts after `DISTINCT ON` or `unnest`, or groups by `window_start, ROLLUP(…)`](windows-empty-window-loses-its-total.md) | fixed | new |
 | [A window that fits a node alone is published as an error because of another job's memory](windows-fail-for-anothers-memory.md) | fixed | new, in `6bb287f8` |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
 | [After `stream resume`, windows can lack a record that the stream's table has as on time](windows-lack-a-salvaged-record.md) | fixed | new, in `6bb287f8` |
@@ -447,8 +449,8 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A short outage of a service that a program calls for only some records gives a window a final error](windows-short-outage-is-final.md) | fixed | new, in `6bb287f8` |
 | [`--since 1h` skips windows if the node that takes the submit has a fast clock](windows-since-by-a-wrong-clock.md) | fixed | new |
 | [An alert with `--since` leaves out the empty windows at its start](windows-since-skips-first-empty-windows.md) | fixed | new, in `6bb287f8` |
-| [A running continuous query keeps an earlier release's wrong meaning, and its status does not say so](windows-stored-query-keeps-a-wrong-meaning.md) | **open** | new, in `6bb287f8` |
-| [A running total that is ordered by the event time can silently see only its own window](windows-total-by-event-time-sees-one-window.md) | **open** | new, in `6bb287f8` |
+| [A running continuous query keeps an earlier release's wrong meaning, and its status does not say so](windows-stored-query-keeps-a-wrong-meaning.md) | fixed | new, in `6bb287f8` |
+| [A running total that is ordered by the event time can silently see only its own window](windows-total-by-event-time-sees-one-window.md) | fixed | new, in `6bb287f8` |
 | [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
 | [A `TUMBLE` or `HOP` in a `WITH` query that nothing reads gives a continuous query the wrong windows, or the wrong stream](windows-unused-call-sets-the-windows.md) | fixed | new |
 | [An upgrade silently restarts a running total, if a subquery is sorted by another function across windows](windows-upgrade-mixes-up-running-totals.md) | fixed | new |
@@ -558,12 +560,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | --- | --- | --- |
 | [The page's CSV file hands formulas to a spreadsheet, and does not say that it lacks rows](clients-page-csv-misleads.md) | fixed | new |
 | [Signing out of the page leaves other tabs signed in](clients-sign-out-leaves-tabs.md) | fixed | new |
-| [An analyst can make a node restart by cancelling one `regexp_replace` of a long value](security-cancelled-regex-restarts-a-node.md) | **open** | new, in `6bb287f8` |
+| [An analyst can make a node restart by cancelling one `regexp_replace` of a long value](security-cancelled-regex-restarts-a-node.md) | fixed | new, in `6bb287f8` |
 | [On the PostgreSQL port, a revoked token starts jobs, and a change after a no-break space passes for a query](security-change-passes-for-a-query.md) | fixed | new, in `6bb287f8` |
 | [A job's command can change a table's files or the shared store](security-commands-write-tables.md) | fixed | new |
 | [One analyst's many small jobs fill etcd](security-ended-jobs-fill-etcd.md) | fixed | security 13, by reading |
 | [`explain` passes the escape sequences in a column's name on to the terminal](security-explain-passes-escapes.md) | fixed | new |
 | [One user can take every place for a job by submitting to each node in turn](security-jobs-counted-per-node.md) | fixed | security 18 |
+| [An analyst can read the answer to another's query of a temporary table](security-jobs-show-temporary-tables.md) | fixed | new, in `3d0ee349` |
 | [An unread `SELECT` stores many times its table](security-large-results-fill-the-store.md) | fixed | security 17 |
 | [An output with a very long path holds a thread for many minutes](security-long-output-paths.md) | fixed | new |
 | [One analyst's long queries fill etcd, and break the list of jobs](security-long-queries-fill-etcd.md) | fixed | security 13, protocol 6 |
@@ -575,8 +578,8 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An output named `_SUCCESS` stops everybody's outputs for good](security-output-named-like-the-marker.md) | fixed | security 11 |
 | [One user's PostgreSQL sessions together can take all of a node's memory](security-postgres-sessions-together.md) | fixed | new |
 | [A command that looks for its node and kills it does so again after every restart](security-programs-that-seek-out-their-node.md) | fixed | security 4 |
-| [On Ray, restarting a node overwrites new secrets with the old ones](security-ray-puts-old-secrets-back.md) | **open** | new |
-| [A caller with no token can load etcd through `/readyz`, and windows, logs and outputs count against no quota](security-readyz-loads-etcd.md) | **open** | new, in `6bb287f8` |
+| [On Ray, restarting a node overwrites new secrets with the old ones](security-ray-puts-old-secrets-back.md) | fixed | new |
+| [A caller with no token can load etcd through `/readyz`](security-readyz-loads-etcd.md) | fixed | new, in `6bb287f8` |
 | [A refused output tells an analyst which files exist on the node](security-refusals-show-files.md) | fixed | security 21 |
 | [Each new spelling of a runaway query makes the nodes that it reaches restart again](security-restarts-without-end.md) | fixed | security 6, security 16 |
 | [A node that is cut off from etcd still reads for a revoked token, and the token's jobs and sinks run on](security-revocation-has-gaps.md) | **open** | new, in `6bb287f8` |
@@ -587,6 +590,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A revoked administrator's token can still replace tables, and drop and create sinks](security-revoked-token-still-changes.md) | fixed | new, in `6bb287f8` |
 | [Every user of the machine can read a `--store` folder](security-store-is-readable.md) | fixed | new |
 | [An error passes a record's escape sequences on to the terminal](security-terminal-escapes.md) | fixed | security 20 |
+| [Windows, logs and outputs count against no quota](security-windows-have-no-quota.md) | **open** | new, in `6bb287f8` |
 
 ### Other broken promises
 
