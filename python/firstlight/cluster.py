@@ -137,14 +137,21 @@ class Cluster(SinkRequests):
             query.exact()
         return query
 
-    def explain(self, sql: str, **options: Unpack[Options]) -> str:
-        """How a query would run."""
+    def explain(self, sql: str, *, analyze: bool = False, **options: Unpack[Options]) -> str:
+        """How a query would run. With `analyze`, this runs it, and adds where its time went."""
+        if analyze:
+            lines = self.sql(f"EXPLAIN ANALYZE {sql}", **options).wait().rows
+            return "\n".join(line["plan"] for line in lines)
         body = json.dumps({"sql": sql} | _api_options(options)).encode()
         return str(self._nodes.fetch(Request("POST", route("explain"), body), PLANNING)["text"])
 
     def watch(self, job: str, *, after: int = 0) -> Query:
         """Follows a job by its id or name, leaving out the windows up to `after`. Leaving does not stop it."""
         return Query.attach(self._nodes, job, after)
+
+    def progress(self, job: str) -> Json:
+        """How far the job with this id or name has got. Its `profile` says where its time has gone."""
+        return dict(self._nodes.fetch(Request("GET", route("jobs", job)), PLANNING))
 
     def cancel(self, job: str) -> None:
         """Stops the job that has this id or name."""

@@ -193,7 +193,7 @@ def test_only_its_owner_or_an_administrator_changes_a_relation(cluster, ana):
         ("DROP VIEW a, nothing", "no table named nothing"),
         ("DROP TABLE parcels", "table drop"),
         ("ALTER TABLE a RENAME TO b", "already exists"),
-        ("EXPLAIN ANALYZE FROM a", "Not supported"),
+        ("EXPLAIN ANALYZE DROP VIEW a", "Syntax error"),
     ],
 )
 def test_a_refused_statement_says_why_and_changes_nothing(ana, sql, reason):

@@ -37,9 +37,9 @@ fn row(job: &JobSummary) -> Vec<Cell> {
     ]
 }
 
-/// Prints how far a job has got, and each node's part in it.
+/// Prints how far a job has got, each node's part in it, and where its time has gone.
 pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
-    let Progress { summary, error, takeovers, stats, maps, reducers, nodes, verdicts, .. } =
+    let Progress { summary, error, takeovers, stats, maps, reducers, nodes, verdicts, profile, .. } =
         remote.client()?.progress(job).await?;
     let maps_done = maps.iter().filter(|map| map.committed == map.chunks).count();
     // A continuous job's input is unbounded, so it has a count of windows instead of a percentage.
@@ -74,7 +74,8 @@ pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
         [Cell::text(node)].into_iter().chain(figures.map(Cell::Number)).collect()
     };
     let names = ["node", "maps", "chunks left", "reducers", "sent", "held", "spilled"];
-    output::print(Table::new(names, nodes.iter().map(row).collect()).lines())
+    output::print(Table::new(names, nodes.iter().map(row).collect()).lines())?;
+    output::print(profile.iter().flat_map(|profile| [String::new()].into_iter().chain(profile.lines())))
 }
 
 /// Prints a job's log.

@@ -17,6 +17,7 @@ mod mix;
 mod numbering;
 mod placement;
 mod plan;
+pub mod profile;
 mod programs;
 pub mod progress;
 mod sampling;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::api::{JobSummary, Stats};
+use crate::profile::Profile;
 
 /// The reply to `GET /v1/jobs/JOB`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -29,6 +30,9 @@ pub struct Progress {
     pub nodes: Vec<NodeProgress>,
     /// The latest times that work was taken from a node, oldest first.
     pub verdicts: Vec<VerdictSummary>,
+    /// Where its time has gone, as of a few seconds ago. A job of an earlier release has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub profile: Option<Profile>,
 }
 
 /// Why a job took work from a node.

@@ -73,6 +73,14 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_JOBS)]
     pub max_jobs: usize,
 
+    /// Fail a job that has run for longer than this, such as 2h. Continuous jobs are exempt. Give every node the same.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub max_job_time: Option<Duration>,
+
+    /// Fail a job that has used more processor time than this, over all nodes. Continuous jobs are exempt.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub max_job_cpu: Option<Duration>,
+
     /// Keep the metadata in this etcd cluster, given as URLs with commas between.
     #[arg(long, value_delimiter = ',')]
     pub etcd: Vec<String>,
@@ -194,6 +202,8 @@ impl Settings {
             allow_plain_text: false,
             allow_untraced_commands: false,
             max_jobs: DEFAULT_MAX_JOBS,
+            max_job_time: None,
+            max_job_cpu: None,
             etcd: Vec::new(),
             store: None,
             kafka: Vec::new(),

@@ -14,6 +14,7 @@
 
 mod answer;
 mod chain;
+mod cpu_time;
 mod host;
 mod input;
 mod mapreduce;

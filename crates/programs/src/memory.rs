@@ -48,15 +48,22 @@ impl MemoryLimit {
 
 /// The sum of a field of a file in `/proc/PID`, over a process and its descendants. One that has ended counts nothing.
 fn family_bytes(process: u32, file: &str, field: &str) -> u64 {
-    let (mut total_kib, mut unseen) = (0, vec![process.to_string()]);
-    while let Some(process) = unseen.pop() {
-        let text = fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default();
-        let value = text.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
-        total_kib += value.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0);
+    let kib_of = |process| {
+        let text = fs::read_to_string(format!("/proc/{process}/{file}")).ok()?;
+        text.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next())?.parse::<u64>().ok()
+    };
+    family_of(process).filter_map(kib_of).sum::<u64>() << 10
+}
+
+/// The ids of a process and its descendants.
+pub(super) fn family_of(process: u32) -> impl Iterator<Item = String> {
+    let mut unseen = vec![process.to_string()];
+    std::iter::from_fn(move || {
+        let process = unseen.pop()?;
         for thread in fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten() {
             let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
             unseen.extend(children.split_whitespace().map(str::to_owned));
         }
-    }
-    total_kib << 10
+        Some(process)
+    })
 }

@@ -21,6 +21,7 @@ use firstlight_model::Failure;
 use mio::unix::pipe::{Receiver, Sender};
 use mio::{Events, Interest, Poll, Token};
 
+use super::cpu_time::CpuTime;
 use super::host::Pause;
 use super::memory::MemoryLimit;
 use super::scratch::{Condition, TaskFolder};
@@ -109,7 +110,14 @@ impl Process {
         let mut reaper = Command::new(SHELL);
         reaper.args(["-c", REAPER]).env_clear().current_dir(folder.path()).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        let mut group = ProcessGroup { reaper, child: None, tracer: None, killed_member: None };
+        let mut group = ProcessGroup {
+            reaper,
+            child: None,
+            tracer: None,
+            killed_member: None,
+            cpu_time: CpuTime::new(),
+            status: None,
+        };
 
         command.current_dir(folder.path()).process_group(group.reaper.id() as i32);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -149,6 +157,7 @@ impl Process {
         let mut output_ended = None;
         let mut memory_limit = self.group.child.as_ref().map(|child| MemoryLimit::new(child.id()));
         loop {
+            self.group.count_cpu(false);
             pause()?;
             memory_limit.as_mut().map_or(Ok(()), MemoryLimit::check).map_err(TaskError::Program)?;
             // Look for the end before draining: all that was written before it is then already in the pipes. The `|`
@@ -157,6 +166,7 @@ impl Process {
             if self.feed(&mut unsent, &mut input)? | self.stdout.drain(&mut stdout)? | self.stderr.drain(stderr)? {
                 last_active = Instant::now();
             } else if has_finished_task {
+                self.group.count_cpu(true);
                 return Ok(self.stderr.flush(stderr)?);
             } else if let Some(status) = status.filter(|status| !status.success() || self.resident) {
                 self.stderr.flush(stderr)?;
@@ -292,6 +302,9 @@ struct ProcessGroup {
     tracer: Option<Tracer>,
     /// What the tracer found, once the child has ended.
     killed_member: Option<String>,
+    cpu_time: CpuTime,
+    /// How the child ended, once it has been reaped.
+    status: Option<ExitStatus>,
 }
 
 impl ProcessGroup {
@@ -299,7 +312,19 @@ impl ProcessGroup {
         if let Some(tracer) = self.tracer.take_if(|tracer| tracer.is_finished()) {
             self.killed_member = tracer.finish()?;
         }
-        self.child.as_mut().filter(|_| self.tracer.is_none()).map_or(Ok(None), Child::try_wait)
+        let child = self.child.as_mut().filter(|_| self.tracer.is_none());
+        let Some(child) = child else { return Ok(None) };
+        if self.status.is_none() && self.cpu_time.count_if_ended(child.id()) {
+            self.status = child.try_wait()?;
+        }
+        Ok(self.status)
+    }
+
+    /// Counts what the child has used so far. Once it has been reaped, its id may be another's.
+    fn count_cpu(&mut self, has_task_ended: bool) {
+        if let Some(child) = self.child.as_ref().filter(|_| self.status.is_none()) {
+            self.cpu_time.poll(child.id(), has_task_ended);
+        }
     }
 }
 

@@ -81,6 +81,7 @@ impl Registry {
             change: None,
             constants: Vec::new(),
             is_private: false,
+            explanation: None,
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

@@ -9,6 +9,7 @@ use std::num::Wrapping;
 use std::ops::AddAssign;
 
 use firstlight_model::api::Stats;
+use firstlight_model::profile::StoredProfile;
 use firstlight_model::{Cut, Label, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,9 @@ pub struct JobState {
     pub costs: BTreeMap<NodeId, Costs>,
     /// The sum for nodes that have left a continuous job, and are no longer listed.
     pub departed_costs: Costs,
+    /// Where the job's time has gone. The node fills it in as it stores the state, and no decision rests on it.
+    #[serde(deserialize_with = "firstlight_model::stored::since::<7, _, _>")]
+    pub profile: Option<Box<StoredProfile>>,
     /// How the job ended. No job state follows one that has this.
     pub ending: Option<Ending>,
 }
@@ -92,6 +96,7 @@ impl JobState {
             chunks_discarded: 0,
             costs: BTreeMap::new(),
             departed_costs: Costs::default(),
+            profile: None,
             ending: None,
         }
     }
@@ -148,6 +153,7 @@ impl JobState {
             chunks_rerun: self.chunks_discarded + sum(|costs| costs.chunks_recomputed),
             recovery_fetches: sum(|costs| costs.fetches),
             partitions_rebuilt: self.reduce_tasks.iter().map(|reduce_task| u64::from(reduce_task.moves)).sum(),
+            cpu_ms: self.profile.as_ref().map(|stored| stored.profile.cpu_ms()),
         }
     }
 }

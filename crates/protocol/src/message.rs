@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use firstlight_model::profile::NodeUsage;
 use firstlight_model::{Cut, Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +120,8 @@ pub struct Report {
     pub state_bytes: u64,
     /// What the worker has spent on the job so far.
     pub costs: Costs,
+    /// What its node has metered. The node adds that to a report on its way, so it is never the reason for one.
+    pub used: Option<Box<NodeUsage>>,
 }
 
 impl Report {

@@ -33,6 +33,8 @@ pub enum CatalogStatement {
     Describe(String),
     /// `EXPLAIN`, of this query.
     Explain(String),
+    /// `EXPLAIN ANALYZE`, of this query.
+    Analyze(String),
 }
 
 /// The query of a `CREATE`.
@@ -62,7 +64,7 @@ impl CatalogStatement {
 pub fn query_within(sql: String) -> String {
     match CatalogStatement::may_be(&sql).then(|| CatalogStatement::parse(&sql)) {
         Some(Ok(CatalogStatement::Create { query, .. })) => query.in_place,
-        Some(Ok(CatalogStatement::Explain(query))) => query,
+        Some(Ok(CatalogStatement::Explain(query) | CatalogStatement::Analyze(query))) => query,
         _ => sql,
     }
 }
@@ -117,12 +119,9 @@ impl<'a> Words<'a> {
             self.drop()?
         } else if self.take("alter") {
             self.rename()?
+        } else if self.take("explain analyze") || self.take("explain analyse") {
+            CatalogStatement::Analyze(self.query()?.in_place)
         } else if self.take("explain") {
-            if self.take("analyze") || self.take("analyse") {
-                return Err(Error::refusal(
-                    "Not supported: EXPLAIN ANALYZE; run the query, and see `firstlight progress`",
-                ));
-            }
             CatalogStatement::Explain(self.query()?.in_place)
         } else if ["describe", "desc", "show columns from", "show columns in"].iter().any(|words| self.take(words)) {
             self.describe()?

@@ -182,6 +182,7 @@ impl ShellSession<'_> {
         let options = Options { until_error: self.until_error, ..Options::default() };
         if let Some((first, rest)) = sql.split_once(char::is_whitespace)
             && first.eq_ignore_ascii_case("explain")
+            && !rest.trim_start().to_ascii_lowercase().starts_with("analy")
         {
             let explanation = self.signals.unless_interrupted(self.client.explain(rest.to_owned(), options)).await;
             return output::print(explanation.transpose()?.iter().map(|it| output::escaped(it.text.trim_end())));

@@ -123,7 +123,7 @@ pub fn on_fault() {
 
 /// Raises an alarm if memory is far over budget. The allocator calls it each time that this thread's count has grown.
 pub(super) fn on_growth() {
-    task::with_account(|Account { budget, charges }| {
+    task::with_account(|Account { budget, charges, .. }| {
         let limit_bytes = budget.0.limit_bytes;
         if heap::process_bytes() > limit_bytes / 4 * 5 && charges.bytes() > limit_bytes / 2 {
             // Only a query's own account ends its job. The next check of any other fails a task, a window or an early answer.

@@ -44,6 +44,7 @@ impl Account {
     pub(super) fn sibling(&self, spender: Spender) -> Account {
         let account =
             self.budget.open(Charges { spender, helpers: self.charges.helpers.clone(), ..Charges::default() });
+        let account = Account { meter: self.meter.clone(), ..account };
         self.charges.alarms.owner().into_iter().fold(account, Account::owned_by)
     }
 }

@@ -23,6 +23,7 @@ mod cpu_limit;
 mod early_answer;
 mod heap;
 mod helpers;
+mod meter;
 pub mod runaway;
 mod task;
 #[cfg(test)]
@@ -48,6 +49,7 @@ pub(crate) use self::heap::disown;
 pub use self::heap::{Counting, process_bytes as heap_bytes};
 use self::helpers::Helpers;
 pub use self::helpers::{Help, in_parallel};
+pub use self::meter::{Meter, Obstacle, PhaseMeter};
 pub use self::task::{
     Pause, check, check_or_unwind, handed_over, node_limit_bytes, reserve, reserve_if_large, suspended,
 };
@@ -76,6 +78,7 @@ type Spill = Box<dyn Fn(u64) + Send + Sync>;
 pub struct Account {
     budget: Budget,
     charges: Arc<Charges>,
+    meter: Option<PhaseMeter>,
 }
 
 #[derive(Default)]
@@ -128,7 +131,7 @@ impl Budget {
         let mut accounts = self.0.accounts.lock();
         accounts.retain(|account| account.strong_count() > 0);
         accounts.push(Arc::downgrade(&charges));
-        Account { budget: self.clone(), charges }
+        Account { budget: self.clone(), charges, meter: None }
     }
 
     /// Whether more work could start beside what is under way, and not bring the node to its limit.

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use firstlight_model::Failure;
 
-use super::{Account, Owner, Spender, heap, runaway};
+use super::{Account, Owner, Spender, heap, meter, runaway};
 use crate::error::Result;
 
 /// Charges are rounded down to this, so that most checks write nothing that other threads read.
@@ -81,7 +81,10 @@ impl Account {
                 reserved_bytes: 0,
                 stopped: None,
             }));
-            let outcome = catch_unwind(AssertUnwindSafe(work));
+            let outcome = catch_unwind(AssertUnwindSafe(|| match &self.meter {
+                Some(meter) => meter.run(work),
+                None => work(),
+            }));
             let mut task = CURRENT.take().expect("nested tasks put the outer one back");
             match (task.stopped.take(), outcome) {
                 (Some(failure), _) => Err(failure),
@@ -114,7 +117,8 @@ impl RunningTask {
             self.held_bytes = held_bytes;
             self.reserved_bytes = reserved_bytes;
             self.account.charges.reserved_bytes.fetch_add(reserved, Relaxed);
-            self.account.charges.held_bytes.fetch_add(held, Relaxed);
+            let held_in_all = self.account.charges.held_bytes.fetch_add(held, Relaxed).wrapping_add(held);
+            self.account.meter.iter().for_each(|meter| meter.on_memory(held_in_all));
             self.account.budget.0.reserved_bytes.fetch_add(reserved, Relaxed);
         }
     }
@@ -123,7 +127,7 @@ impl RunningTask {
         let held_bytes = self.allocated_bytes();
         let asked_bytes = bytes.min(RESERVATION_MAX_BYTES) / GRAIN_BYTES * GRAIN_BYTES;
         self.set_charges(held_bytes, asked_bytes.max(held_bytes.saturating_sub(ORDINARY_BYTES)));
-        let Account { budget, charges } = &self.account;
+        let Account { budget, charges, .. } = &self.account;
         let gives_way = self.account.admit_load().err().or_else(|| budget.enforce(charges));
         let Some(failure) = charges.failure.get().cloned().or(gives_way) else { return Ok(()) };
         // The reservation will never be allocated, and must not make a second task give way.
@@ -151,7 +155,7 @@ pub fn reserve(bytes: usize) -> Result<()> {
         runaway::beat();
         // The pause may run other tasks on this thread, and their allocations must not be charged to this one.
         let before = heap::thread_bytes();
-        let paused = (task.pause)();
+        let paused = meter::pausing(&*task.pause);
         task.baseline = task.baseline.wrapping_add(heap::thread_bytes().wrapping_sub(before));
         task.stopped = paused.and_then(|()| task.reserve(bytes as u64)).err();
     }

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use firstlight_model::Failure;
+use firstlight_model::profile::Tally;
 use firstlight_storage::spill::{Extent, SpillFile, SpillFolder};
 use parking_lot::Mutex;
 
@@ -195,6 +196,7 @@ impl RunStore {
             match file.append(record) {
                 Ok(extent) => {
                     self.0.spilled_bytes.fetch_add(record.len() as u64, Relaxed);
+                    Tally::add(|tally| tally.usage.spilled_bytes += record.len() as u64);
                     // The disk now holds more than when it was last found full, so that lower limit no longer applies.
                     if counters.total().disk_bytes > usable_disk_bytes.load(Relaxed) {
                         usable_disk_bytes.store(budget.disk_bytes, Relaxed);

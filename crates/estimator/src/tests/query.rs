@@ -202,6 +202,7 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         change: None,
         constants: Vec::new(),
         is_private: false,
+        explanation: None,
         observed_ranks,
     }
 }

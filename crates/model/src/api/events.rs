@@ -361,4 +361,7 @@ pub struct Stats {
     pub recovery_fetches: u64,
     /// Partitions that were moved to another node and rebuilt.
     pub partitions_rebuilt: u64,
+    /// Processor time, over all nodes. A job of an earlier release has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_ms: Option<u64>,
 }

@@ -79,6 +79,9 @@ pub struct Plan {
     /// those, so [few may see the job](crate::access::Viewer::may_see_job).
     #[serde(deserialize_with = "stored::since::<7, _, _>")]
     pub is_private: bool,
+    /// For `EXPLAIN ANALYZE`, how the query runs. The job answers with this and its profile, in place of its rows.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    pub explanation: Option<String>,
 }
 
 impl Plan {

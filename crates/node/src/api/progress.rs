@@ -58,6 +58,7 @@ pub(super) async fn of(job: &Job, job_state: &JobState, members: &Members, excha
         reducers: reducers.collect(),
         nodes,
         verdicts: verdicts.collect(),
+        profile: job_state.profile.as_ref().map(|stored| stored.profile.clone()),
     }
 }
 

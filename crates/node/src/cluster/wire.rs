@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use firstlight_model::profile::NodeUsage;
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
 use firstlight_protocol::{
@@ -48,7 +49,8 @@ pub(crate) enum PeerRequest {
     Slice { slice: Slice, is_paced: bool },
     /// The caller sends a partition's partial result at cut `seq`. The reply is an [`ACKNOWLEDGEMENT`].
     /// It is read only if the coordinator has `room_bytes` for it. A continuous job's is always read.
-    PartialResult { reduce_task: ReduceTask, seq: u64, room_bytes: Option<u64> },
+    /// No report follows a job's last reduce, so what the node has `used` comes along.
+    PartialResult { reduce_task: ReduceTask, seq: u64, room_bytes: Option<u64>, used: Box<NodeUsage> },
     /// Fetches retained runs for a reducer that is being rebuilt. The reply is a label within `wanted` and its digest,
     /// then that partition's pages of it.
     RetainedRuns { partition: Partition, wanted: Label },

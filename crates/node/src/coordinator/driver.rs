@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::{Event, StopReason};
+use firstlight_model::profile::WorkPhase;
 use firstlight_model::{Failure, TargetFrontier};
 use firstlight_protocol::{
     Coordinator, CoordinatorAction, CoordinatorStart, Ending, JobState, NodeVerdict, REFRESH_MAX, Reason, Time,
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 use super::events::{self, ArrowAnswer};
 use super::latency::LatencyTimers;
+use super::profile::ProfileKeeper;
 use super::registry::{Claim, CoordinatorInput};
 use super::runner::{CoordinatorRunner, ExternalRows, FileCheck, FinishedCut, StoredJobState};
 use super::stop_timer::StopTimer;
@@ -69,6 +71,7 @@ struct CoordinatorDriver {
     /// The event that ends the job, once the job state that commits it is stored.
     last_event: Option<EncodedEvent>,
     latency: LatencyTimers,
+    profile: ProfileKeeper,
     /// When to tell clients that the next answer is late, unless one is shown first. `None` once they know.
     late_notice_at: Option<Time>,
     is_cancelled: bool,
@@ -113,7 +116,7 @@ impl CoordinatorRunner {
     /// another node takes it over.
     pub(crate) fn start(self: &Arc<Self>, claim: Claim, job: Arc<Job>) {
         claim.mark_coordinating();
-        self.lifecycle.spawn(drive(self.clone(), claim, job, Origin::Submit));
+        self.spawn(claim, job, Origin::Submit);
     }
 
     /// Coordinates the job in a new epoch, from its `stored` job state if it has one. `reason` says what became of the
@@ -126,7 +129,12 @@ impl CoordinatorRunner {
         reason: Option<Reason>,
     ) {
         claim.mark_coordinating();
-        self.lifecycle.spawn(drive(self.clone(), claim, job, Origin::Takeover(stored.map(Box::new), reason)));
+        self.spawn(claim, job, Origin::Takeover(stored.map(Box::new), reason));
+    }
+
+    fn spawn(self: &Arc<Self>, claim: Claim, job: Arc<Job>, origin: Origin) {
+        let meter = job.meter.of(WorkPhase::Coordinate);
+        self.lifecycle.spawn(meter.polling(Box::pin(drive(self.clone(), claim, job, origin))));
     }
 }
 
@@ -137,7 +145,8 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         Origin::Takeover(stored, reason) => (false, stored, reason),
     };
     let mut members = runner.membership.changes();
-    let (version, job_state) = stored.map(|stored| (stored.version, stored.value)).unzip();
+    let (version, mut job_state) = stored.map(|stored| (stored.version, stored.value)).unzip();
+    let profile = ProfileKeeper::new(&job, (runner.clock, &runner.membership, runner.job_limits), job_state.as_mut());
     let latency = LatencyTimers::of(&job.plan, job_state.as_ref());
     let has_published =
         job_state.as_ref().and_then(|it| it.window_progress.as_ref()).is_some_and(|it| it.published.count() > 0);
@@ -170,6 +179,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         external_rows: ExternalRows::NONE,
         last_event: None,
         latency,
+        profile,
         file_check,
         late_notice_at: None,
         is_cancelled: false,
@@ -190,6 +200,8 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         driver.coordinator.on_health(runner.health.current());
         driver.count_followers();
         driver.announce_if_late();
+        let first_open = driver.window_driver.as_ref().and_then(|it| it.first_open_in_stream());
+        driver.profile.tick(&mut driver.coordinator, &driver.claim, first_open);
         let began = runner.clock.now();
         let actions = driver.coordinator.poll(began);
         let pause = if actions.is_empty() { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
@@ -303,7 +315,9 @@ impl CoordinatorDriver {
 
     fn on_input(&mut self, input: CoordinatorInput) {
         match input {
-            CoordinatorInput::Report(from, report) => {
+            CoordinatorInput::Usage(from, used) => self.profile.on_usage(from, Some(used)),
+            CoordinatorInput::Report(from, mut report) => {
+                self.profile.on_usage(from, report.used.take());
                 self.coordinator.on_report(self.runner.clock.now(), from, *report)
             }
             CoordinatorInput::PartialResult(reduce_task, seq, bytes) => {
@@ -369,6 +383,9 @@ impl CoordinatorDriver {
     /// Performs an action, or starts it if it is slow. Returns whether the loop should continue.
     fn perform(&mut self, action: CoordinatorAction) -> bool {
         let (runner, job) = (&self.runner, &self.job);
+        if matches!(action, CoordinatorAction::Assign { .. } | CoordinatorAction::Collect { .. }) {
+            job.meter.count(|usage| usage.messages += 1);
+        }
         match action {
             CoordinatorAction::Assign { to, assignment, with_plan } => {
                 let plan = with_plan.then(|| job.plan.clone());
@@ -378,6 +395,7 @@ impl CoordinatorDriver {
                 runner.exchange.send(to, encode(&Message::Collect { job: job.id, map_task, must_map }))
             }
             CoordinatorAction::Store(mut job_state) => {
+                self.profile.fill_in(&mut job_state);
                 // Only the write that ends the job saves an answer.
                 let mut answer = if job_state.ending.is_some() { self.answer.take() } else { None };
                 // An answer is exact only if its files are confirmed. Without that, it only satisfies `until_error`.
@@ -427,7 +445,8 @@ impl CoordinatorDriver {
                 }
                 let warnings = self.file_warnings().unwrap_or_default();
                 if let Some(answer) = &mut self.answer {
-                    answer.stats = self.coordinator.job_state().stats();
+                    answer.stats =
+                        self.profile.on_estimate(answer.usable == Some(true), self.coordinator.job_state().stats());
                     runner.metrics.estimates.inc();
                     self.claim.publish(JobUpdate::Estimate {
                         seq: answer.seq,

@@ -9,6 +9,7 @@ use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
 use firstlight_storage::tables::sql_type_name;
 
+use crate::jobs::analysis;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage};
 use crate::jobs::loader::ProgramLoader;
@@ -109,6 +110,10 @@ fn basis_of(job: &Job) -> Basis {
 /// The event that ends the job, or `None` if `job_state` does not end it. `answer` is the latest one computed.
 pub(super) fn last_event(job: &Job, job_state: &JobState, answer: Option<ArrowAnswer>) -> Option<EncodedEvent> {
     let answer = || ArrowAnswer { stats: job_state.stats(), ..answer.unwrap_or_else(|| no_answer(job, job_state)) };
+    let answer = || match &job.plan.explanation {
+        Some(explanation) => analysis::completed(answer(), explanation, job_state),
+        None => answer(),
+    };
     Some(match job_state.ending.as_ref()? {
         Ending::Finished => EncodedEvent::new(Event::Final(answer())),
         Ending::Stopped => {

@@ -13,6 +13,7 @@
 //! | `driver` | one coordinator's event loop |
 //! | `takeover` | gives orphaned jobs a new coordinator, and cleans up after ended ones |
 //! | `garbage` | deletes what ended jobs and failed submits left behind |
+//! | `profile` | where the job's time has gone, and the operator's limits on that |
 //! | `events`, `latency` | the events that clients get, and metrics of how long they waited |
 
 mod carried_state;
@@ -21,6 +22,7 @@ mod events;
 mod garbage;
 mod late_records;
 mod latency;
+mod profile;
 mod registry;
 mod relief;
 mod runner;
@@ -31,6 +33,7 @@ mod window_driver;
 
 pub(crate) use self::events::{other_build_event, recovery_event, started_event};
 pub(crate) use self::garbage::collect_job_garbage;
+pub(crate) use self::profile::JobLimits;
 pub(crate) use self::registry::{
     Claim, CoordinatorInput, CoordinatorRegistry, Subscription, receive_partial_result, send_updates, serve_follower,
 };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use firstlight_model::profile::NodeUsage;
 use firstlight_model::{JobId, NodeId};
 use firstlight_protocol::{ReduceTask, Report};
 use firstlight_transport::Call;
@@ -31,6 +32,8 @@ pub(crate) enum CoordinatorInput {
     Report(NodeId, Box<Report>),
     /// A reduce task's partial result, with the `seq` of its cut.
     PartialResult(ReduceTask, u64, Bytes),
+    /// What a node has used in all.
+    Usage(NodeId, Box<NodeUsage>),
     /// A client has asked for the job's progress or its result.
     Polled,
     /// The job's place among those that want to finish.
@@ -55,6 +58,8 @@ struct RegistryEntry {
     latest_status: Option<JobUpdate>,
     /// When the next estimate is due. `None` for a job that gives no estimates.
     refresh_due: Option<Instant>,
+    /// How far a continuous job is behind its stream.
+    lag: Duration,
     partial_result_sizes: PartialResultSizes,
 }
 
@@ -103,6 +108,11 @@ impl CoordinatorRegistry {
         self.0.lock().values().filter_map(|entry| entry.refresh_due).map(|due| due.elapsed()).max().unwrap_or_default()
     }
 
+    /// The lag of the continuous job that is furthest behind its stream.
+    pub(crate) fn worst_lag(&self) -> Duration {
+        self.0.lock().values().map(|entry| entry.lag).max().unwrap_or_default()
+    }
+
     /// How many jobs this node coordinates.
     pub(crate) fn count(&self) -> usize {
         self.0.lock().values().filter(|entry| entry.is_coordinating).count()
@@ -123,6 +133,7 @@ impl Claim {
             latest_estimate: None,
             latest_status: None,
             refresh_due: None,
+            lag: Duration::ZERO,
             partial_result_sizes: PartialResultSizes::default(),
         });
         Some(Claim { registry: registry.clone(), job, updates, inputs })
@@ -142,6 +153,10 @@ impl Claim {
     pub(super) fn expect_refresh(&self, within: Duration) {
         let mut entries = self.registry.0.lock();
         entries.entry(self.job).and_modify(|entry| entry.refresh_due = Some(Instant::now() + within));
+    }
+
+    pub(super) fn set_lag(&self, lag: Duration) {
+        self.registry.0.lock().entry(self.job).and_modify(|entry| entry.lag = lag);
     }
 
     /// Broadcasts an update to the job's followers, and remembers it for later subscribers.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_compute::Precision;
 use firstlight_model::Failure;
+use firstlight_model::profile::WorkPhase;
 use firstlight_protocol::{Commit, Ending, JobState, Verdict, lineage};
 use firstlight_storage::meta::Version;
 use firstlight_storage::objects::{outlasting_outages, unanswering_stores};
@@ -20,6 +21,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use tokio::time::{sleep, timeout};
 
 use super::events::{self, ArrowAnswer};
+use super::profile::JobLimits;
 use super::relief::{Awaited, PendingWrite};
 use super::waitlist::WaitlistDriver;
 use crate::cluster::catalog::Catalog;
@@ -37,7 +39,7 @@ use crate::jobs::job::{Job, coverage_of, short_summary, state_of};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::partial_results::{WITHHELD, too_large};
 use crate::jobs::saving::Saver;
-use crate::jobs::{output, report, result};
+use crate::jobs::{analysis, output, report, result};
 use crate::metrics::Metrics;
 use crate::scheduler::Priority;
 
@@ -65,6 +67,7 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) answer_quota: Arc<AnswerQuota>,
     /// The largest result that is stored with its job state.
     pub(crate) inline_result_bytes: u64,
+    pub(crate) job_limits: JobLimits,
 }
 
 /// The check that the job's versions of its tables were current, which takes no time unless a store was silent at the
@@ -154,6 +157,7 @@ impl CoordinatorRunner {
         let (began, inline_bytes) = (self.clock.now(), inline_result.as_ref().map_or(0, Bytes::len));
         let storing = self.records.replace_job_state(job.id, previous, &job_state, inline_result);
         let stored = write.run(Awaited::MetadataStore, storing).await?;
+        job.meter.count(|usage| usage.wait_us.metadata_store += (self.clock.now() - began).as_micros() as u64);
         let Some(version) = stored else { return Ok(None) };
         self.metrics.job_state_write_seconds.observe((self.clock.now() - began).as_secs_f64());
         if let Some(ending) = &job_state.ending {
@@ -296,7 +300,7 @@ impl CoordinatorRunner {
         let attempt = || async {
             let (program, partial_results, coverage) =
                 (self.loader.program(&job).await?, partial_results.clone(), coverage_of(&commit));
-            let account = self.loader.account(&job);
+            let account = self.loader.account(&job, WorkPhase::Coordinate);
             let account = if commit.complete { account } else { account.for_early_answer() };
             self.loader
                 .pool_for(&job)
@@ -327,9 +331,16 @@ impl CoordinatorRunner {
         if commit.complete && job.plan.options.output.is_some() && finished.written.is_none() {
             return Err(Failure::Permanent("this program writes no files; run it without an output".to_owned()));
         }
+        if job.plan.explanation.is_some() {
+            // Nobody will read these rows. If they stay, they are collected with the job.
+            OptionFuture::from(finished.spilled.take().as_deref().map(|key| self.records.store().delete(key))).await;
+        }
         let external_rows =
             ExternalRows { parts: finished.written.take().unwrap_or_default(), spilled: finished.spilled.take() };
         let mut answer = events::answer(&job, &commit, finished);
+        if job.plan.explanation.is_some() {
+            answer = analysis::counted(answer);
+        }
         let skipped = self.with_shared_store(|| self.skipped_in_whole_tables(&job, commit.complete)).await?;
         answer.skipped_records = Some(answer.skipped_records.unwrap_or(0) + skipped).filter(|&skipped| skipped > 0);
         Ok(FinishedCut { answer: Some(answer), external_rows, verdict })
@@ -346,7 +357,10 @@ impl CoordinatorRunner {
         }
         let plan = job.plan.clone();
         let count = move || firstlight_sql::skipped_in_whole_tables(&plan, &tables, is_exact);
-        self.loader.pool_for(job).run_task(Priority::QuickOf(job.id), self.loader.account(job), count).await
+        self.loader
+            .pool_for(job)
+            .run_task(Priority::QuickOf(job.id), self.loader.account(job, WorkPhase::Coordinate), count)
+            .await
     }
 }
 

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_compute::{ArrowRows, Carried, ProgramAnswer};
 use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
+use firstlight_model::profile::WorkPhase;
 use firstlight_model::stream::{Decision, Loss, MIN_TIME, Position};
 use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
 use firstlight_protocol::{Commit, EmittedWindows, EpochStart};
@@ -135,6 +136,12 @@ impl WindowDriver {
         }))
     }
 
+    /// The first window that the stream's watermark has not passed, once the stream is being followed.
+    pub(super) fn first_open_in_stream(&self) -> Option<WindowId> {
+        let watermark = self.followed.get()?.1.lock().iter().map(|watch| watch.borrow().position.watermark).min()?;
+        Some(self.continuous.windowing.first_open_at(watermark))
+    }
+
     /// Waits for the next target frontier past `from`. New chunks are taken at once if they close a window, are part of
     /// a backlog or hold many records. Otherwise they accumulate until `rest` has passed.
     pub(super) async fn find_frontier(
@@ -187,7 +194,7 @@ impl WindowDriver {
             let has_begun = stream_has_begun(self.stream_unless_dropped().await?, &self.continuous, &commit).await?;
             loader
                 .pool_for(job)
-                .run_task(Priority::QuickOf(job.id), loader.account(job), move || {
+                .run_task(Priority::QuickOf(job.id), loader.account(job, WorkPhase::Coordinate), move || {
                     program.finish_windows(&partial_results, &coverage, carried, has_begun)
                 })
                 .await

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::SchemaRef;
 use firstlight_compute::Coverage;
+use firstlight_compute::budget::Meter;
 use firstlight_model::api::JobSummary;
 use firstlight_model::{JobId, Partition, Plan, abridge};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
@@ -34,6 +35,8 @@ pub(crate) struct Job {
     pub(crate) derivation: Mutex<Option<Box<Derivation>>>,
     /// How many bad records the tables that a continuous query joins to have. It is set before the program is.
     pub(crate) skipped_in_joined: OnceLock<u64>,
+    /// What the job has used on this node.
+    pub(crate) meter: Meter,
     loaded: Mutex<Weak<Loaded>>,
 }
 
@@ -144,6 +147,7 @@ impl Jobs {
             answer_schema: OnceCell::new(),
             derivation: Mutex::default(),
             skipped_in_joined: OnceLock::new(),
+            meter: Meter::default(),
             loaded: Mutex::default(),
         });
         jobs.insert(id, Arc::downgrade(&job));

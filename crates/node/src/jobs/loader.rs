@@ -10,6 +10,7 @@ use firstlight_compute::budget::Account;
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::Windowed;
 use firstlight_compute::{Program, ResultSpill};
+use firstlight_model::profile::WorkPhase;
 use firstlight_model::{Continuous, Failure, Work};
 use firstlight_sql::{self as sql, Tables, WINDOWED};
 use firstlight_storage::shared::SharedStore;
@@ -67,8 +68,8 @@ impl ProgramLoader {
         self.schema_of_query(job).await
     }
 
-    /// The account to which the job's working memory on this node is charged.
-    pub(crate) fn account(&self, job: &Job) -> Account {
+    /// The account to which the job's working memory on this node is charged. Its tasks are metered as `phase`.
+    pub(crate) fn account(&self, job: &Job, phase: WorkPhase) -> Account {
         let loaded = job.loaded();
         let open = || {
             let account = Statement::new(&job.plan.user, &job.plan.work.to_string()).account(&self.pool, Some(job.id));
@@ -84,7 +85,7 @@ impl ProgramLoader {
                 self.pool.helping(id, account).of_job(seniority, move || drop(runtime.spawn_blocking(unload)))
             }
         };
-        loaded.latest().account.get_or_init(open).clone()
+        loaded.latest().account.get_or_init(open).clone().metered_by(job.meter.of(phase))
     }
 
     /// The threads that run the job. Users' programs have their own, so that one that hangs holds up no query.
@@ -99,7 +100,7 @@ impl ProgramLoader {
             (Some(continuous), _) => self.load_continuous(job, continuous, tables).await,
             (None, Work::Sql(_)) => self.load_query(job, tables).await,
             (None, Work::Program(program)) => {
-                self.hosting.load(&self.catalog, job, self.account(job), program, tables).await
+                self.hosting.load(&self.catalog, job, self.account(job, WorkPhase::Load), program, tables).await
             }
             (None, &Work::Sample { ref table, seed, one_in, levels, ref key, ref pilot }) => {
                 let (table, design) = (tables[table].clone(), SampleDesign { seed, one_in, levels, key: key.clone() });
@@ -113,7 +114,9 @@ impl ProgramLoader {
         let plan = job.plan.clone();
         let tables = self.pinned_tables(job).await?;
         self.pool
-            .run_task(Priority::QuickOf(job.id), self.account(job), move || sql::schema_of_plan(&plan, &tables))
+            .run_task(Priority::QuickOf(job.id), self.account(job, WorkPhase::Load), move || {
+                sql::schema_of_plan(&plan, &tables)
+            })
             .await
     }
 
@@ -145,7 +148,7 @@ impl ProgramLoader {
         let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
         let derivation = job.derivation.lock().take();
         let load = move || sql::load(&plan, &tables, &result_spill, derivation);
-        self.pool.run_reading(Priority::Answer(job.id), self.account(job), may_wait, load).await
+        self.pool.run_reading(Priority::Answer(job.id), self.account(job, WorkPhase::Load), may_wait, load).await
     }
 
     /// Wraps the code for one window in a program that runs it for every window. `tables` are those that it joins to.
@@ -166,8 +169,10 @@ impl ProgramLoader {
                     let program = sql::load_per_window(&sql, &plan, &tables, windowing)?;
                     Ok((program, sql::skipped_in_whole_tables(&plan, &tables, true)?))
                 };
-                let (program, skipped) =
-                    self.pool.run_reading(Priority::Answer(job.id), self.account(job), may_wait, load).await?;
+                let (program, skipped) = self
+                    .pool
+                    .run_reading(Priority::Answer(job.id), self.account(job, WorkPhase::Load), may_wait, load)
+                    .await?;
                 job.skipped_in_joined.get_or_init(|| skipped);
                 program
             }

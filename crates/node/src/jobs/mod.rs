@@ -17,6 +17,7 @@
 //! | `output` | commits the files that a job writes |
 //! | `saving` | makes a job's change to the saved views and tables |
 
+pub(crate) mod analysis;
 pub(crate) mod answer_schema;
 pub(crate) mod event;
 pub(crate) mod hosting;

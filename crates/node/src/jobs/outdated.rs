@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use firstlight_model::profile::WorkPhase;
 use firstlight_model::{Continuous, Failure, SqlEdition, Work};
 use firstlight_sql::{self as sql, WINDOWED};
 
@@ -36,6 +37,6 @@ impl ProgramLoader {
         tables.insert(WINDOWED.to_owned(), sql::table_of_a_window(stream.schema_for(text))?);
         let (text, plan) = (text.to_owned(), job.plan.clone());
         let check = move || sql::has_outdated_meaning(&text, &plan, &tables);
-        self.pool.run_task(Priority::Quick, self.account(job), check).await
+        self.pool.run_task(Priority::Quick, self.account(job, WorkPhase::Load), check).await
     }
 }

@@ -83,6 +83,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, pilot: &
         change: None,
         constants: Vec::new(),
         is_private: false,
+        explanation: None,
         continuous: None,
     }
 }

@@ -51,6 +51,7 @@ use crate::cluster::secret;
 use crate::cluster::starting::retry_step;
 use crate::cluster::store_watch::SharedStoreCut;
 use crate::cluster::versions::{self, BUILD};
+use crate::coordinator::JobLimits;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::output::Outputs;
@@ -237,6 +238,7 @@ impl Node {
             rollback_detector: rollback_detector.clone(),
             shared_store_cut: SharedStoreCut::default(),
             answer_quota: Arc::new(AnswerQuota::new(settings.kept_answer_bytes(), settings.retention)),
+            job_limits: JobLimits { time: settings.max_job_time, cpu: settings.max_job_cpu },
             inline_result_bytes: settings.inline_results.as_u64(),
             shared_scan_bytes: settings.shared_scan_bytes(),
             lifecycle: lifecycle.clone(),

@@ -64,7 +64,8 @@ impl Router {
                 }
             }
             PeerRequest::Pull(pull) => self.spawn(self.workers.clone().serve_pull(job, from, pull, call)),
-            PeerRequest::PartialResult { reduce_task, seq, room_bytes } => {
+            PeerRequest::PartialResult { reduce_task, seq, room_bytes, used } => {
+                self.coordinators.tell(job, CoordinatorInput::Usage(from, used));
                 let (registry, room) = (self.coordinators.clone(), (room_bytes, self.workers.memory_bytes()));
                 self.spawn(coordinator::receive_partial_result(registry, job, reduce_task, seq, room, call))
             }

@@ -26,7 +26,7 @@ use crate::cluster::quarantine::AlarmRecorder;
 use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::store_watch::{SharedStoreCut, StoreWatch};
-use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover, WaitlistDriver};
+use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, JobLimits, Takeover, WaitlistDriver};
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::output::Outputs;
@@ -71,6 +71,7 @@ pub(super) struct Wiring {
     pub(super) shared_store_cut: SharedStoreCut,
     pub(super) answer_quota: Arc<AnswerQuota>,
     pub(super) inline_result_bytes: u64,
+    pub(super) job_limits: JobLimits,
     pub(super) shared_scan_bytes: u64,
 }
 
@@ -225,6 +226,7 @@ impl Wiring {
             waitlist,
             answer_quota: self.answer_quota.clone(),
             inline_result_bytes: self.inline_result_bytes,
+            job_limits: self.job_limits,
             rollback_detector: self.rollback_detector.clone(),
             cluster_clock: self.cluster_clock.clone(),
             membership: self.membership.clone(),

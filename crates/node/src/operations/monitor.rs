@@ -110,6 +110,9 @@ impl Monitor {
         }
         let delay = ConstGauge::new(self.coordinators.worst_delay().as_secs_f64());
         registry.register("refresh_delay_seconds", "How overdue the latest of this node's jobs is", delay);
+        // Any token may read the metrics, so no job is named.
+        let lag = ConstGauge::new(self.coordinators.worst_lag().as_secs_f64());
+        registry.register("query_lag_seconds", "How far the slowest continuous job here is behind its stream", lag);
     }
 
     fn register_compute_time(&self, registry: &mut Registry) {

@@ -28,9 +28,9 @@ use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;
 use crate::jobs::hosting::Hosting;
-use crate::jobs::joined;
 use crate::jobs::output::Outputs;
 use crate::jobs::report::table_report;
+use crate::jobs::{analysis, joined};
 use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::{ContinuousPlanner, WindowRequest};
 
@@ -88,7 +88,7 @@ impl Planner {
         session: &Session,
         sql: String,
     ) -> Result<sql::Description, Failure> {
-        let Translation { sql, .. } = self.translate(user, session, sql, &mut Options::default()).await?;
+        let sql = self.translate(user, session, sql, &mut Options::default()).await?.into_described();
         self.describe_query(user, session, sql).await
     }
 
@@ -157,7 +157,8 @@ impl Planner {
         mut options: Options,
         former: Option<&Plan>,
     ) -> Result<(Planned, Option<WindowRequest>), Failure> {
-        let Translation { sql, change } = self.translate(user, session, text.clone(), &mut options).await?;
+        let Translation { sql, change, explanation } =
+            self.translate(user, session, text.clone(), &mut options).await?;
         let mut request = self.request(user, sql, options)?;
         if let Some(former) = former {
             request.former_now = Some(former.now());
@@ -170,6 +171,14 @@ impl Planner {
         let (mut planned, windows) = self.with_tables(request, session, plan_query).await?;
         if !matches!(&planned.plan.work, Work::Sql(sql) if *sql == text) {
             planned.plan.statement = Some(abridge(text, LISTED_TEXT_BYTES_MAX));
+        }
+        if explanation.is_some() {
+            if windows.is_some() {
+                let why =
+                    "Not supported: EXPLAIN ANALYZE of a query that never ends; run it, and see `firstlight progress`";
+                return Err(Failure::Permanent(why.to_owned()));
+            }
+            (planned.plan.explanation, planned.answer_schema) = (explanation, Some(analysis::schema()));
         }
         if let Some(mut change) = change {
             share_quota(&mut change, self.catalog.saved_bytes_max, planned.plan.reducers);
@@ -191,7 +200,7 @@ impl Planner {
         options: &mut Options,
     ) -> Result<Translation, Failure> {
         if !CatalogStatement::may_be(&sql) {
-            return Ok(Translation { sql, change: None });
+            return Ok(Translation { sql, change: None, explanation: None });
         }
         let Planner { catalog, records, pool, .. } = self;
         Box::pin(Translator { planner: self, catalog, records, pool, user, session }.translate(sql, options)).await

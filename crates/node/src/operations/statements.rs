@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use firstlight_model::api::TableSummary;
 use firstlight_model::saved::{CatalogChange, Draft, Edit, IfTaken, RelationKind, SavedId, Session, View};
-use firstlight_model::{Failure, Options};
+use firstlight_model::{Failure, Options, abridge};
 use firstlight_sql::{self as sql, CatalogStatement, InnerQuery, WindowCall};
 
 use crate::cluster::catalog::{Catalog, Directory, Editor, Saved, normalised_name, over_quota, refuse_temporary_reads};
 use crate::cluster::records::JobRecords;
+use crate::jobs::analysis;
 use crate::jobs::saving::Saver;
 use crate::scheduler::{Pool, Priority};
 
@@ -30,6 +31,15 @@ const SKEW_MAX: u64 = 16;
 pub(super) struct Translation {
     pub(super) sql: String,
     pub(super) change: Option<CatalogChange>,
+    /// See [`firstlight_model::Plan::explanation`].
+    pub(super) explanation: Option<String>,
+}
+
+impl Translation {
+    /// A query that has the columns of the job's answer.
+    pub(super) fn into_described(self) -> String {
+        if self.explanation.is_some() { listing([analysis::COLUMN], []).sql } else { self.sql }
+    }
 }
 
 /// What a statement asks about the query within it.
@@ -68,7 +78,7 @@ impl<P: QueryPlanner> Translator<'_, P> {
             CatalogStatement::Explain(sql) => {
                 *options = Options::default();
                 let text = self.planner.explain_query(self.user, self.session, sql, explained).await?;
-                return Ok(listing(["plan"], text.trim_end().lines().map(|line| [Some(line.to_owned())])));
+                return Ok(listing([analysis::COLUMN], text.trim_end().lines().map(|line| [Some(line.to_owned())])));
             }
             CatalogStatement::Describe(sql) => {
                 let columns = self.describe(sql).await?.columns.into_iter();
@@ -78,6 +88,12 @@ impl<P: QueryPlanner> Translator<'_, P> {
             CatalogStatement::ShowView(name) => return self.show_view(&name).await,
             _ if options.output.is_some() || options.name.is_some() || options.since.is_some() || options.receipt => {
                 return Err(Failure::Permanent("this statement takes no output, name, since or receipt".to_owned()));
+            }
+            CatalogStatement::Analyze(sql) => {
+                options.until_error = explained.until_error;
+                let text = self.planner.explain_query(self.user, self.session, sql.clone(), explained).await?;
+                let explanation = Some(abridge(text, analysis::EXPLANATION_BYTES_MAX));
+                return Ok(Translation { sql, change: None, explanation });
             }
             CatalogStatement::Create { kind, name, if_taken, is_temporary, query } => {
                 let creation = Creation { kind, name: normalised_name(&name)?, if_taken, is_temporary };
@@ -96,7 +112,7 @@ impl<P: QueryPlanner> Translator<'_, P> {
             options.output_format = Options::default().output_format;
         }
         let sql = query.unwrap_or_else(|| format!("SELECT {} AS result", literal(Some(&change.report))));
-        Ok(Translation { sql, change: Some(change) })
+        Ok(Translation { sql, change: Some(change), explanation: None })
     }
 
     /// The change, and for a table the query whose rows it gets.
@@ -321,7 +337,7 @@ fn listing<const N: usize>(names: [&str; N], rows: impl IntoIterator<Item = [Opt
     let rows = rows.map(|(place, row)| format!("({place}, {})", row.map(|it| literal(it.as_deref())).join(", ")));
     let (rows, names) = (Vec::from_iter(rows).join(", "), names.map(|name| format!("\"{name}\"")).join(", "));
     let sql = format!("SELECT {names} FROM (VALUES {rows}) AS listing(place, {names}) WHERE place > 0 ORDER BY place");
-    Translation { sql, change: None }
+    Translation { sql, change: None, explanation: None }
 }
 
 fn literal(text: Option<&str>) -> String {

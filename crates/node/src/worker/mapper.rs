@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_compute::budget::Pause;
 use firstlight_compute::{MapOutput, Program, Result};
+use firstlight_model::profile::WorkPhase;
 use firstlight_protocol::{ChunkOutcome, ChunkTotals, ChunkWork, Digest};
 
 use super::data::Data;
@@ -42,7 +43,7 @@ pub(super) fn map_chunk(
 
 /// Runs a job's `mapping`, charged to its account. A panic becomes a failure.
 pub(super) fn run_mapping<T>(scope: &JobScope, pause: Pause, mapping: impl FnOnce() -> Result<T>) -> Result<T> {
-    let task = || scope.account().run(pause, mapping);
+    let task = || scope.account_for(WorkPhase::Map).run(pause, mapping);
     catch_unwind(AssertUnwindSafe(task)).unwrap_or_else(|panic| Err(failure_of_panic(&*panic)))
 }
 

@@ -96,6 +96,11 @@ impl Prefetcher {
         futures::future::join_all(Vec::from_iter(fetches.into_iter().map(fetch_one))).await;
     }
 
+    /// Whether any block is on its way.
+    pub(super) fn is_fetching(&self) -> bool {
+        self.blocks.lock().values().any(Option::is_none)
+    }
+
     /// Forgets a block whose chunk is starting, and returns the outcome of its fetch.
     pub(super) fn take(&self, block: BlockId) -> Result<(), Failure> {
         let mut blocks = self.blocks.lock();

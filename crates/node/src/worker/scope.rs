@@ -7,6 +7,7 @@ use firstlight_compute::budget::Account;
 use firstlight_compute::runs::{RunStore, Snapshot};
 use firstlight_compute::{HashRange, Program, Result};
 use firstlight_model::Partition;
+use firstlight_model::profile::WorkPhase;
 use firstlight_protocol::Commit;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -66,9 +67,14 @@ impl JobScope {
         self.loader.pool_for(&self.job)
     }
 
-    /// The account that the job's working memory is charged to.
+    /// The account that the job's working memory is charged to. Its tasks are metered as reducing.
     pub(super) fn account(&self) -> Account {
-        self.loader.account(&self.job)
+        self.account_for(WorkPhase::Reduce)
+    }
+
+    /// The same account, for the tasks of another phase.
+    pub(super) fn account_for(&self, phase: WorkPhase) -> Account {
+        self.loader.account(&self.job, phase)
     }
 
     /// What to keep and send of a partition's partial result at `commit`. A cut of windows cannot be left out.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use firstlight_compute::budget::{self, Pause};
 use firstlight_compute::runs::{self, Purpose, Run, RunWriter, Snapshot};
 use firstlight_compute::{HashRange, Pages};
+use firstlight_model::profile::WorkPhase;
 use firstlight_model::{Failure, Label, StageId};
 use firstlight_protocol::{Digest, Piece, SMALL_PARCEL_CHUNKS};
 use firstlight_storage::shared::FrameReader;
@@ -141,7 +142,8 @@ impl PageTransfer {
             }
             Ok(())
         };
-        let (copy, ()) = try_join(scope.pool().run(priority, encode).map_err(TransferError::Local), write).await?;
+        let (copy, ()) =
+            try_join(scope.pool().run(priority, self.metered(encode)).map_err(TransferError::Local), write).await?;
         Ok(copy)
     }
 
@@ -188,7 +190,8 @@ impl PageTransfer {
             }
             Ok(())
         };
-        let (run, ()) = try_join(scope.pool().run(priority, merge).map_err(TransferError::Local), report).await?;
+        let (run, ()) =
+            try_join(scope.pool().run(priority, self.metered(merge)).map_err(TransferError::Local), report).await?;
         run.map_err(TransferError::Remote)
     }
 
@@ -218,7 +221,11 @@ impl PageTransfer {
             let is_bulk = is_slice && label.len() > SMALL_PARCEL_CHUNKS && bytes > SMALL_SLICE_BYTES;
             let priority = if is_bulk { Priority::Shuffle } else { Priority::QuickOf };
             let task = async move { Ok(store_group(group, &mut writer).map(|()| writer)) };
-            writer = self.decoders.run(priority(self.scope.job.id), task).await.map_err(TransferError::Local)??;
+            writer = self
+                .decoders
+                .run(priority(self.scope.job.id), self.metered(task))
+                .await
+                .map_err(TransferError::Local)??;
         }
         // The label is attached only now, so data that was cut short can never pass for the whole.
         writer.finish().and_then(|run| data_of(run_store, label, run)).map_err(TransferError::Local)
@@ -248,12 +255,16 @@ impl PageTransfer {
             return pages;
         }
         // The merger yields the thread by itself.
-        let (account, no_pause): (_, Pause) = (self.scope.account(), Arc::new(|| Ok(())));
+        let (account, no_pause): (_, Pause) = (self.scope.account_for(WorkPhase::Shuffle), Arc::new(|| Ok(())));
         let mut next_page = move || {
             let page = pages.next().transpose()?;
             budget::reserve_if_large(2 * page.as_ref().map_or(0, runs::used_bytes) as usize).map(|()| page)
         };
         Box::new(std::iter::from_fn(move || account.run(no_pause.clone(), &mut next_page).transpose()))
+    }
+
+    fn metered<Task: Future>(&self, task: Task) -> impl Future<Output = Task::Output> + use<Task> {
+        self.scope.job.meter.of(WorkPhase::Shuffle).polling(Box::pin(task))
     }
 
     fn group_bytes(&self) -> usize {

@@ -380,6 +380,7 @@ impl<D: Clone> Worker<D> {
             reads_remotely: self.mapper.reads_remotely,
             state_bytes: self.reducers.values().map(|reducer| reducer.bytes).sum(),
             costs: self.costs,
+            used: None,
         }
     }
 }

@@ -144,10 +144,12 @@ impl Statement {
         let (indexes, words) = words_of(lexemes);
         let query = if catalog::is_catalog_query(&words) { StatementKind::Catalog } else { StatementKind::Query };
         let is_change = |verb: &Token| ["create", "drop", "alter"].iter().any(|it| is_word(verb, it));
+        let is_analyze = |word: &Token| is_word(word, "analyze") || is_word(word, "analyse");
         // `next` skips the words that the engine must not see, such as `EXPLAIN` or `DECLARE name CURSOR FOR`.
         let (kind, mut next) = match (Command::parse(&words)?, &words[..]) {
             (Some(command), _) => (StatementKind::Command(command), words.len()),
             (None, []) => (StatementKind::Empty, 0),
+            (None, [first, second, ..]) if is_word(first, "explain") && is_analyze(second) => (query, 0),
             (None, [first, ..]) if is_word(first, "explain") => (StatementKind::Explain, 1),
             (None, [first, name, ..]) if is_word(first, "declare") => {
                 let before = words.iter().take_while(|word| !is_word(word, "for")).count();

@@ -278,6 +278,7 @@ pub(crate) fn base_plan(
         change: None,
         constants: Vec::new(),
         is_private: false,
+        explanation: None,
     }
 }
 

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use firstlight_model::profile::Tally;
 use quick_cache::sync::{Cache, GuardResult};
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 use walkdir::WalkDir;
@@ -132,6 +133,7 @@ impl DiskCache {
             }
         }
         self.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Tally::add(|tally| tally.usage.disk_bytes += bytes.len() as u64);
         Some(bytes.into())
     }
 

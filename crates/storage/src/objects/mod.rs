@@ -40,7 +40,7 @@ pub(crate) use self::tasks::{
 pub use self::tasks::{set_wait_check, with_urgency};
 pub use self::upload::Upload;
 pub(crate) use self::version::without_waiting_for_outages;
-pub(crate) use self::version::{ObjectVersion, fingerprint_of, is_open_on_hdfs, with_stamp};
+pub(crate) use self::version::{ObjectVersion, bytes_in, fingerprint_of, is_open_on_hdfs, with_stamp};
 
 /// A whole object is read in pieces of this size, each of which can be retried by itself.
 const PIECE_BYTES: u64 = 4 << 20;

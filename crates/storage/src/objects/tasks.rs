@@ -7,10 +7,11 @@
 
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{LazyLock, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use firstlight_gate::Urgency;
 use firstlight_model::Failure;
+use firstlight_model::profile::Tally;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -67,6 +68,9 @@ pub(crate) fn wait<T: Send + 'static>(
 ) -> Result<T, Failure> {
     let (sender, receiver) = mpsc::sync_channel(1);
     let _task = AbortOnDropHandle::new(RUNTIME.spawn(async move { sender.send(work.await) }));
+    let _counted = scopeguard::guard(Instant::now(), |began| {
+        Tally::add(|tally| tally.usage.wait_us.object_store += began.elapsed().as_micros() as u64)
+    });
     loop {
         match receiver.recv_timeout(WAIT_CHECK_PERIOD) {
             Ok(outcome) => return outcome,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::Failure;
+use firstlight_model::profile::Tally;
 use futures::future::try_join_all;
 use object_store::{GetOptions, ObjectMeta};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -75,6 +76,11 @@ pub(crate) fn without_waiting_for_outages<T>(read: impl FnOnce() -> T) -> T {
     read()
 }
 
+/// How much a [fetch](ObjectVersion::fetch) took from the store.
+pub(crate) fn bytes_in(fetched: &[Option<Bytes>]) -> u64 {
+    fetched.iter().flatten().map(|bytes| bytes.len() as u64).sum()
+}
+
 impl ObjectVersion {
     pub fn new(address: Address, size_bytes: u64, fingerprint: i128, cache: Option<Arc<DiskCache>>) -> ObjectVersion {
         let key = xxh3_128(format!("{size_bytes} {fingerprint} {address}").as_bytes());
@@ -100,6 +106,7 @@ impl ObjectVersion {
         let (this, missing) = (self.clone(), Vec::from_iter(missing.map(|(range, _)| range.clone())));
         if !missing.is_empty() {
             let fetched = self.wait(async move { this.fetch(&missing).await })?;
+            Tally::add(|tally| tally.usage.store_bytes += bytes_in(&fetched));
             found.iter_mut().filter(|found| found.is_none()).zip(fetched).for_each(|(slot, bytes)| *slot = bytes);
         }
         let get = |(range, found): (&Range<u64>, Option<Bytes>)| {

@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, DictionaryArray, Int32Array,
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, UInt16Type};
 use arrow::error::ArrowError;
+use firstlight_model::profile::Tally;
 use firstlight_model::{BlockId, Failure};
 
 use super::conversion::{cast_strictly, check_integers_kept};
@@ -198,6 +199,9 @@ impl BlockBatches {
         while !self.has_ended {
             let next = self.next_batch().transpose();
             self.has_ended = !matches!(next, Some(Ok(_)));
+            if let Some(Ok(batch)) = &next {
+                Tally::add(|tally| tally.usage.rows += batch.num_rows() as u64);
+            }
             if !matches!(&next, Some(Ok(batch)) if batch.num_rows() == 0) {
                 return next;
             }

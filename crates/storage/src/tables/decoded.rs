@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use firstlight_model::Level;
+use firstlight_model::profile::Tally;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -270,7 +271,8 @@ impl DecodedColumns {
 
     fn in_memory(&self, key: ColumnKey, kind: BlockKind) -> Option<Arc<PackedColumn>> {
         let cached = self.tier_of(kind).and_then(|tier| tier.get(&key)).or_else(|| self.unprotected.get(&key));
-        cached.or_else(|| self.pinned.lock().get(&key.0)?.get(&key.1).cloned())
+        let found = cached.or_else(|| self.pinned.lock().get(&key.0)?.get(&key.1).cloned());
+        found.inspect(|column| Tally::add(|tally| tally.usage.memory_bytes += column.bytes() as u64))
     }
 
     fn hold(&self, key: ColumnKey, kind: BlockKind, column: Arc<PackedColumn>) {

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::FieldRef;
+use firstlight_model::profile::Tally;
 use firstlight_model::{BlockId, Failure};
 use futures::future::BoxFuture;
 
@@ -44,7 +45,7 @@ impl Table {
         let fields: Vec<FieldRef> = columns.iter().map(|&column| self.schema().fields()[column].clone()).collect();
         let work = async move {
             let file = file?;
-            let Some(remote) = file.remote() else { return Ok(()) };
+            let Some(remote) = file.remote() else { return Ok(0) };
             let address = Some(remote.version.address());
             let ranges = if format == Format::Parquet {
                 // The footer says where the columns are. Most fit in the tail, and then no thread waits for the store.
@@ -55,9 +56,10 @@ impl Table {
                 ranges_of(&file, format, block, &fields)?
             };
             let extents = remote.extents(ranges);
-            outlasting_outages(address, || remote.version.fetch(&extents)).await.map(drop)
+            outlasting_outages(address, || remote.version.fetch(&extents)).await.map(|it| objects::bytes_in(&it))
         };
-        Some(Box::pin(async { objects::start(work).await }))
+        let count = |bytes| Tally::add(|tally| tally.usage.store_bytes += bytes);
+        Some(Box::pin(async move { objects::start(work).await.map(count) }))
     }
 
     /// Iterates over `blocks` in order, and prefetches those that are coming next, until the iterator is dropped.

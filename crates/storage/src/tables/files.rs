@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use firstlight_model::profile::Tally;
 use firstlight_model::{Failure, stored};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -339,6 +340,7 @@ impl Read for UncheckedStream<'_> {
         loop {
             match file.read_at(&mut buffer[..length], self.range.start) {
                 Ok(read) => {
+                    Tally::add(|tally| tally.usage.disk_bytes += read as u64);
                     self.range.start += read as u64;
                     return Ok(read);
                 }

@@ -53,7 +53,16 @@ impl WorkerDriver {
             self.services.metrics.task_failures.inc();
             tracing::warn!(%job, task = ?failed.task, failure = %failed.failure, "gave up a role");
         }
+        self.count_message(0);
+        report.used = Some(Box::new(self.scope.job.meter.read()));
         self.services.reports.post(to, job, report, is_urgent);
+    }
+
+    fn count_message(&self, bytes: u64) {
+        self.scope.job.meter.count(|usage| {
+            usage.messages += 1;
+            usage.sent_bytes += bytes;
+        });
     }
 
     async fn deliver(self: Arc<Self>, slice: Slice, parcel: Data) {
@@ -63,6 +72,8 @@ impl WorkerDriver {
             let data = self.sender.make_local_slice(&slice, parcel, observe).await;
             self.hand_over(slice, data)
         } else {
+            self.count_message(0);
+            let _sending = self.scope.job.meter.sending();
             let is_bulk = self.state.lock().demand.class >= Class::Finishing;
             match self.sender.send_slice(slice, parcel, is_bulk, observe).await {
                 Ok(()) => Delivery::Held,
@@ -89,6 +100,7 @@ impl WorkerDriver {
         match (event, slice) {
             (SendEvent::Page { bytes, rows }, _) => {
                 self.services.metrics.shuffle_bytes.inc_by(bytes);
+                self.scope.job.meter.count(|usage| usage.sent_bytes += bytes);
                 self.step(|worker, _| worker.on_shuffled(bytes, rows));
             }
             (SendEvent::Blocked(blocked_on), Some((parcel, reduce_task))) => {
@@ -100,6 +112,7 @@ impl WorkerDriver {
 
     async fn evaluate(self: Arc<Self>, reduce_task: ReduceTask, commit: Commit, pieces: Vec<Data>) {
         let bytes = pieces.iter().map(|piece| piece.snapshot().bytes()).sum();
+        self.scope.job.meter.on_partition(reduce_task.partition, bytes);
         self.step(|worker, _| worker.on_state_size(reduce_task, bytes));
         let outcome = reducer::evaluate(&self.scope, commit.clone(), pieces).await;
         let outcome =
@@ -114,6 +127,8 @@ impl WorkerDriver {
         inputs: Vec<Gathered<Data>>,
         lineage: Digest,
     ) {
+        let input_bytes = inputs.iter().flat_map(|input| &input.pieces).map(|piece| piece.snapshot().bytes()).sum();
+        self.scope.job.meter.on_partition(run.reduce_task.partition, input_bytes);
         let this = self.clone();
         // The stage queues under the worker's lock. So the same step tells the scheduler that the job has work, and a
         // job that is ending either refuses the stage or finds it in the queue.
@@ -137,6 +152,7 @@ impl WorkerDriver {
 
     async fn pull(self: Arc<Self>, from: NodeId, pull: Pull) {
         let slice = pull.slice;
+        self.count_message(0);
         let pulled = match self.client.pull_stage_output(from, pull).await {
             Ok(pulled) => pulled,
             Err(TransferError::Local(failure)) => Pulled::Unstorable(failure),
@@ -147,7 +163,9 @@ impl WorkerDriver {
 
     async fn send_partial_result(self: Arc<Self>, to: NodeId, reduce_task: ReduceTask, seq: u64, bytes: Bytes) {
         let room_bytes = self.scope.job.plan.continuous.is_none().then_some(bytes.len() as u64);
-        let received = self.client.send_partial_result(to, reduce_task, seq, room_bytes, bytes).await.is_ok();
+        self.count_message(bytes.len() as u64);
+        let used = Box::new(self.scope.job.meter.read());
+        let received = self.client.send_partial_result(to, reduce_task, seq, room_bytes, used, bytes).await.is_ok();
         self.step(|worker, now| worker.on_partial_result_sent(now, reduce_task, received));
     }
 

@@ -8,8 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use firstlight_compute::Program;
+use firstlight_compute::budget::Obstacle;
 use firstlight_compute::runs::{Purpose, RunSet};
-use firstlight_protocol::{AwaitedMapping, ChunkWork, Demand, MapPriority, Phase, Worker};
+use firstlight_model::profile::WorkPhase;
+use firstlight_protocol::{Assignment, AwaitedMapping, ChunkWork, Demand, MapPriority, Phase, Worker};
 use firstlight_storage::objects::Priority;
 
 use super::WorkerDriver;
@@ -61,7 +63,22 @@ impl WorkerDriver {
     /// What the job now wants of the scheduler.
     pub(super) fn demand(self: &Arc<Self>, worker: &mut Worker<Data>) -> Demand {
         let can_start = worker.map_priority().is_some_and(|next| self.may_map(worker, next));
-        worker.demand(can_start, self.stage_runner.has_waiting())
+        let demand = worker.demand(can_start, self.stage_runner.has_waiting());
+        self.scope.job.meter.set_obstacle(self.obstacle(worker, demand.chunk.is_some()));
+        demand
+    }
+
+    /// What the job's next chunk waits for, for its profile.
+    fn obstacle(&self, worker: &Worker<Data>, wants_thread: bool) -> Option<Obstacle> {
+        let Assignment { phase, horizon, map_tasks, .. } = worker.assignment();
+        let is_held_back = (*phase == Phase::Queued || horizon.is_some()) && !map_tasks.is_empty();
+        match worker.map_priority() {
+            Some(_) if wants_thread && *phase == Phase::Queued => Some(Obstacle::Turn),
+            _ if wants_thread => Some(Obstacle::Thread),
+            Some(_) if self.prefetcher.is_fetching() => Some(Obstacle::ObjectStore),
+            Some(_) => (!self.scope.run_store.has_room_to_map()).then_some(Obstacle::Reducer),
+            None => is_held_back.then_some(Obstacle::Turn),
+        }
     }
 
     /// Whether the worker's next chunk could start now. If not, this starts whatever the chunk is waiting for.
@@ -100,7 +117,8 @@ impl WorkerDriver {
                 _ => Priority::Bulk,
             };
             let this = self.clone();
-            self.spawn(async move { this.prefetcher.fetch(plan.fetches, priority, || this.poll()).await });
+            let fetching = async move { this.prefetcher.fetch(plan.fetches, priority, || this.poll()).await };
+            self.spawn(self.scope.job.meter.of(WorkPhase::Map).polling(Box::pin(fetching)));
         }
         plan.next_is_ready
     }

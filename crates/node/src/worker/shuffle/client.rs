@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use firstlight_model::profile::NodeUsage;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition};
 use firstlight_protocol::{Piece, Pull, Pulled, ReduceTask, Slice};
 use firstlight_transport::{Call, Exchange};
@@ -74,9 +75,10 @@ impl ShuffleClient {
         reduce_task: ReduceTask,
         seq: u64,
         room_bytes: Option<u64>,
+        used: Box<NodeUsage>,
         partial_result: Bytes,
     ) -> Result<(), Failure> {
-        let mut call = self.call(coordinator, &PeerRequest::PartialResult { reduce_task, seq, room_bytes });
+        let mut call = self.call(coordinator, &PeerRequest::PartialResult { reduce_task, seq, room_bytes, used });
         // A coordinator that has no room acknowledges without reading, which fails the send.
         _ = call.send(partial_result).await;
         acknowledgement(call).await

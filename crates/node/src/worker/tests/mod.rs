@@ -115,6 +115,7 @@ fn plan() -> Plan {
         change: None,
         constants: Vec::new(),
         is_private: false,
+        explanation: None,
     }
 }
 
