@@ -267,6 +267,14 @@ def test_maps_and_reducers_advance_together(tab):
     tab.wait_for("stopped:")
 
 
+def test_an_ended_job_has_a_timeline_by_node(tab):
+    tab.run(endless.QUICK_SQL)
+    tab.wait_until_exact()
+    tab.press("Execution")
+    timeline = tab.page.get_by_role("img", name="When each node worked on each phase")
+    expect(timeline).to_contain_text(re.compile(r"node\d: map, [\d.]+ m?s of CPU"))
+
+
 def test_an_open_window_is_marked_and_an_idle_stream_has_no_lag(tab, cluster):
     streams.create(cluster, "seen_in_a_browser", lateness="1h")
     tab.run("SELECT depot, count(*) AS n FROM TUMBLE(seen_in_a_browser, scan_time, INTERVAL '1 second') GROUP BY depot")

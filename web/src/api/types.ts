@@ -94,6 +94,20 @@ export interface Progress extends JobSummary {
   maps: { chunks: number; committed: number; node: string | null }[];
   reducers: { node: string; moves: number }[];
   nodes: { node: string; chunks_left: number; shuffle_bytes: number; held: Held | null }[];
+  profile?: Profile;
+}
+
+/** Where a job's time has gone. Times are in microseconds, and `cpu_us` is by phase. */
+export interface Profile {
+  elapsed_us: number;
+  node_count: number;
+  total: { cpu_us: Record<string, number> };
+  findings: { message: string }[];
+  nodes: {
+    node: string;
+    joined_us: number;
+    used: { usage: Profile["total"]; spans: { phase: string; start_us: number; end_us: number }[] };
+  }[];
 }
 
 export interface Member {
