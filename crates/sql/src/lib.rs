@@ -78,7 +78,7 @@ pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
 pub use self::language::{
-    Description, KEY_COLUMN, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, check_inlining, costly_calls,
+    Description, KEY_COLUMN, SYSTEM_JOBS, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, check_inlining, costly_calls,
     may_read_the_clock, round_casts_to_integers, type_limiter, walk, with_views,
 };
 use self::language::{Environment, Query, Syntax};

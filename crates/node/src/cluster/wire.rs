@@ -58,7 +58,7 @@ pub(crate) enum PeerRequest {
     /// yet made.
     Pull(Pull),
     /// The caller sends this user's submission. The first reply says whether the job has started, and its updates follow.
-    Submit { user: String },
+    Submit { user: String, is_administrator: bool },
     /// The replies are the job's `JobUpdate`s, from the latest estimate on.
     Follow,
     /// The replies are the job's updates, forwarded from this coordinator, which the caller cannot reach.

@@ -25,7 +25,7 @@ use crate::cluster::clock::ClusterClock;
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{Hint, HintWatch, JobRecords, Stored};
+use crate::cluster::records::{Hint, HintWatch, JobCosts, JobRecords, Stored};
 use crate::cluster::versions;
 use crate::jobs::job::{Job, Jobs, short_summary};
 use crate::jobs::output;
@@ -296,7 +296,7 @@ impl Takeover {
                 Err(failure) if plan.continuous.is_some() => return Err(failure),
                 date => date.unwrap_or_else(|_| Utc::now()),
             };
-            records.store_ended(job, ended_at, summary).await?;
+            records.store_ended(job, ended_at, summary, JobCosts::of(&plan, ended)).await?;
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.
         records.clean_up_ended(job, hint).await

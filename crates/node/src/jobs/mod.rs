@@ -20,6 +20,7 @@
 pub(crate) mod analysis;
 pub(crate) mod answer_schema;
 pub(crate) mod event;
+pub(crate) mod history;
 pub(crate) mod hosting;
 pub(crate) mod job;
 pub(crate) mod joined;

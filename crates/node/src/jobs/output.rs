@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::catalog::Verdict;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::JobRecords;
+use crate::cluster::records::{JobCosts, JobRecords};
 use crate::cluster::rollback::is_cluster_folder;
 use crate::jobs::job::{Job, short_summary};
 use crate::jobs::saving::Saver;
@@ -225,7 +225,9 @@ pub(crate) async fn record_published(
 ) {
     if job.plan.options.output.is_some() && job_state.ending == Some(Ending::Finished) {
         let summary = short_summary(job.id, &job.plan, job_state, &membership.members());
-        _ = timeout(RECORD_TIMEOUT, async { records.store_ended(job.id, clock.date().await?, summary).await }).await;
+        let costs = JobCosts::of(&job.plan, job_state);
+        _ = timeout(RECORD_TIMEOUT, async { records.store_ended(job.id, clock.date().await?, summary, costs).await })
+            .await;
     }
 }
 

@@ -72,8 +72,8 @@ impl Router {
             PeerRequest::FollowFor(coordinator) => {
                 self.spawn(follow::forward_updates(self.exchange.clone(), job, coordinator, call))
             }
-            PeerRequest::Submit { user } => {
-                self.spawn(spreading::serve_submit(self.submitter.clone(), job, user, call))
+            PeerRequest::Submit { user, is_administrator } => {
+                self.spawn(spreading::serve_submit(self.submitter.clone(), job, (user, is_administrator), call))
             }
             PeerRequest::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
             PeerRequest::Drain => {

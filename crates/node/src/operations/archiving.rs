@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cluster::catalog::{index_name, pinned_index_name};
 use crate::cluster::records::{EndedJob, JobEntries, JobRecords, Pins, PlanRecord, Stored};
-use crate::jobs::hosting;
+use crate::jobs::{history, hosting};
 
 /// A batch's records are all in memory at once.
 const BATCH_JOBS_MAX: usize = 512;
@@ -25,9 +25,9 @@ pub(super) struct Archiver {
 }
 
 impl Archiver {
-    /// Archives the jobs that ended more than `age` ago.
+    /// Archives the jobs that ended more than `age` ago, once their rows are in the files of `system.jobs`.
     pub(super) async fn archive(&mut self, records: &JobRecords, age: Duration) -> Result<(), Failure> {
-        let mut ended = records.ended_jobs().await?;
+        let mut ended = history::write(records).await?;
         // A job that still has a hint is being cleaned up after.
         let hinted = records.hints().await?;
         self.staying.retain(|job| ended.contains_key(job));

@@ -26,7 +26,7 @@ use crate::cluster::catalog::{self, Catalog, SampledTable};
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{EndedJob, JobRecords, Pins, PlanRecord, Stored, TEXTS};
-use crate::jobs::{hosting, joined, output};
+use crate::jobs::{history, hosting, joined, output};
 use crate::metrics::Metrics;
 use crate::streams::continuous;
 
@@ -224,6 +224,7 @@ impl Pass<'_> {
                 records.store().delete_prefix(&prefix).await?;
             }
         }
+        self.remove_unneeded_history(&running).await?;
         self.remove_unneeded_relations(saved, &running, now).await?;
         self.remove_unneeded_samples(sample_folders, needed_builds).await?;
         self.remove_abandoned_outputs(&ended).await
@@ -284,6 +285,23 @@ impl Pass<'_> {
             .retain(|id, (_, made)| !self.has_outlived_grace(format!("draft {id}")) || now < *made + DRAFT_LIFE);
         if directory.drafts.len() < drafts {
             catalog.swap_directory(version, &directory).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the files of `system.jobs` that have been replaced or have expired, or were made for one query.
+    async fn remove_unneeded_history(&mut self, running: &[Plan]) -> Result<(), Failure> {
+        let records = &self.collector.records;
+        let stored = records.store().list(history::HISTORY).await?;
+        let needed = history::keys_in_use(records).await?;
+        // A query reads only files that were in use when it was submitted.
+        let readers = running.iter().filter(|plan| plan.continuous.is_none());
+        let readers = readers.filter(|plan| plan.tables().any(|table| table.name == firstlight_sql::SYSTEM_JOBS));
+        let read_for = readers.filter_map(|plan| (Utc::now() - plan.submitted).to_std().ok()).max().unwrap_or_default();
+        for key in stored.into_iter().filter(|key| !needed.contains(key)) {
+            if self.time_as_garbage(key.clone()) >= self.collector.retention.min(GRACE_MAX) + read_for {
+                records.store().delete(&key).await?;
+            }
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_compute::budget;
+use firstlight_model::access::Viewer;
 use firstlight_model::api::{RESUBMITS_MAX, Submission};
 use firstlight_model::saved::Session;
 use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, SqlEdition, Work, abridge, mix};
@@ -30,7 +31,7 @@ use crate::cluster::records::JobRecords;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::output::Outputs;
 use crate::jobs::report::table_report;
-use crate::jobs::{analysis, joined};
+use crate::jobs::{analysis, history, joined};
 use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::{ContinuousPlanner, WindowRequest};
 
@@ -286,6 +287,18 @@ impl Planner {
             let mut script = Request { sql, ..request.clone() };
             if views.iter().any(|(_, view)| sql::may_read_the_clock(&view.sql)) {
                 script.submitted = self.continuous.cluster_clock.date().await?;
+            }
+            if names.iter().any(|name| name == sql::SYSTEM_JOBS) {
+                if window_call.is_some() {
+                    return Err(Failure::Permanent(
+                        "Not supported: a continuous query that joins system.jobs".to_owned(),
+                    ));
+                }
+                let viewer = Viewer { user: &request.user, is_administrator: session.is_administrator };
+                latest.add_private(
+                    sql::SYSTEM_JOBS,
+                    Box::pin(history::table(&self.records, &self.catalog, viewer)).await?,
+                );
             }
             self.catalog.add_id_samples(&mut latest, &script.sql).await;
             self.continuous.add_tables(&script, &names, &mut latest.tables).await.map(|()| (script, latest))

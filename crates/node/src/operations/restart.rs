@@ -130,6 +130,10 @@ fn submission_of(plan: &Plan) -> Option<Submission> {
     if plan.statement.as_ref().is_some_and(|text| may_be_abridged(text, LISTED_TEXT_BYTES_MAX)) {
         return None;
     }
+    // Its rows depend on the role of its user's token, which the plan does not have.
+    if plan.tables().any(|table| table.name == firstlight_sql::SYSTEM_JOBS) {
+        return None;
+    }
     let mut submission = Submission { options: plan.options.clone(), ..Submission::default() };
     match &plan.work {
         Work::Sql(sql) => submission.sql = Some(plan.statement.as_ref().unwrap_or(sql).clone()),

@@ -111,7 +111,9 @@ impl Spreader {
         user: &str,
         submission: &Submission,
     ) -> Result<Accepted, SubmitError> {
-        let mut call = self.submitter.exchange.call(node, id, encode(&PeerRequest::Submit { user: user.to_owned() }));
+        let request =
+            PeerRequest::Submit { user: user.to_owned(), is_administrator: submission.session.is_administrator };
+        let mut call = self.submitter.exchange.call(node, id, encode(&request));
         // Postcard cannot encode a flattened field.
         call.send(serde_json::to_vec(submission).expect("plain data always serialises").into()).await?;
         let reply = call.recv().await?.ok_or_else(|| Failure::Transient(format!("node {node} did not reply")))?;
@@ -125,9 +127,15 @@ impl Spreader {
 }
 
 /// Starts a job that another node has passed on, and sends it the job's updates for as long as it listens.
-pub(crate) async fn serve_submit(submitter: Arc<Submitter>, id: JobId, user: String, mut call: Call) {
+pub(crate) async fn serve_submit(
+    submitter: Arc<Submitter>,
+    id: JobId,
+    (user, is_administrator): (String, bool),
+    mut call: Call,
+) {
     let Ok(Some(body)) = call.recv().await else { return };
-    let Ok(submission) = serde_json::from_slice(&body) else { return };
+    let Ok(mut submission) = serde_json::from_slice::<Submission>(&body) else { return };
+    submission.session.is_administrator = is_administrator;
     let abandoned = CancellationToken::new();
     let mut submitting = Box::pin(submitter.submit(id, true, &user, submission, &abandoned));
     let outcome = tokio::select! {

@@ -124,6 +124,7 @@ pub(super) use self::parser::{ONLY_QUERIES, parse_query};
 pub(super) use self::peer_order::calls_of;
 pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::rules::Environment;
+pub use self::syntax::SYSTEM_JOBS;
 pub(super) use self::syntax::Syntax;
 pub(super) use self::text_limits::check_text;
 pub(super) use self::views::ONE_STATEMENT;

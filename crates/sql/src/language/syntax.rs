@@ -27,6 +27,9 @@ use super::{
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
 
+/// The name of the table of ended jobs among a query's tables. No user's table has a dot in its name.
+pub const SYSTEM_JOBS: &str = "system.jobs";
+
 /// A parsed and normalised query.
 #[derive(Clone)]
 pub(crate) struct Syntax {
@@ -169,6 +172,9 @@ impl VisitorMut for Normalizer {
                     columns: Vec::new(),
                     at: None,
                 });
+            }
+            if allowed::is_system_jobs(name) {
+                *name = ast::ObjectName::from(vec![ast::Ident::with_quote_and_span('"', name.span(), SYSTEM_JOBS)]);
             }
             self.places.entry(snippets::last_part(name).to_lowercase()).or_insert(name.span());
         }

@@ -35,6 +35,12 @@ impl LatestTables {
         self.id_pins.extend(more.id_pins);
     }
 
+    /// Adds a table that was made for one user, which makes the job private.
+    pub(crate) fn add_private(&mut self, name: &str, table: Arc<Table>) {
+        self.tables.insert(name.to_owned(), table);
+        self.has_drafts = true;
+    }
+
     /// This one table, under another name.
     pub(super) fn renamed(self, name: &str) -> LatestTables {
         LatestTables {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::archive::archived_job_key;
 use super::format_4;
+use super::history::JobCosts;
 use super::jobs::{
     JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, receipt_prefix, result_prefix, rows_prefix,
     sound_inputs_prefix,
@@ -23,12 +24,24 @@ use super::jobs::{
 pub(crate) struct EndedJob {
     pub(crate) at: DateTime<Utc>,
     pub(crate) summary: JobSummary,
+    /// The rest of its row in `system.jobs`.
+    #[serde(deserialize_with = "firstlight_model::stored::since::<7, _, _>")]
+    pub(crate) costs: Option<JobCosts>,
 }
 
 impl JobRecords {
     /// Stores that a job has ended. If that is stored already, the first time stands.
-    pub(crate) async fn store_ended(&self, job: JobId, at: DateTime<Utc>, summary: JobSummary) -> Result<(), Failure> {
-        self.meta.put_if(&format!("ended/{job}"), None, encode(&EndedJob { at, summary })).await.map(drop)
+    pub(crate) async fn store_ended(
+        &self,
+        job: JobId,
+        at: DateTime<Utc>,
+        summary: JobSummary,
+        costs: JobCosts,
+    ) -> Result<(), Failure> {
+        self.meta
+            .put_if(&format!("ended/{job}"), None, encode(&EndedJob { at, summary, costs: Some(costs) }))
+            .await
+            .map(drop)
     }
 
     pub(crate) async fn ended_job(&self, job: JobId) -> Result<Option<EndedJob>, Failure> {

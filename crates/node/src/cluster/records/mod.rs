@@ -11,6 +11,7 @@
 //! | `referrals/NODE/JOB` | nothing: it asks that node to look at the job | before a hint that names another node than its writer |
 //! | `ended/JOB` | the job's line in listings, until it is archived | before its hint is deleted |
 //! | `archive/batches/RANDOM` | when a batch of [archived](archive) jobs ran | before their plans and states are emptied |
+//! | `history/manifest` | which object lists the files of [`system.jobs`](history) | before ended jobs are archived |
 //! | `halts/…` | a [reason to stop](halts), such as a cancel | by any node |
 //! | `outputs/RANDOM` | a plan that intends to write an output | before its hidden folder is made |
 //! | `kept/DIGEST` | how many bytes of [answers](answer_quota) a user has stored, and when | before a large result |
@@ -21,6 +22,7 @@
 //! | --- | --- | --- |
 //! | `results/JOB/EPOCH-NONCE` | a large result: the last event, then any more rows | before the job state that ends the job |
 //! | `archive/…` | ended jobs' plans, last states and lines in listings | a few minutes after their end |
+//! | `history/RANDOM` | the files of `system.jobs`, and lists of them | before ended jobs are archived |
 //! | `receipts/JOB/NONCE` | a copy of the plan of the job's receipts | just after the job's plan |
 //! | `checkpoints/JOB/PARTITION-NONCE/SEQ` | a label and its state | by any reducer, unfenced: labels never go stale |
 //! | `checkpoints/JOB/result_spill/NONCE/NAME` | rows of a large exact answer | by its reducers and its coordinator |
@@ -34,6 +36,7 @@ mod deletion;
 mod format_4;
 mod halts;
 mod hints;
+mod history;
 mod jobs;
 mod record_quota;
 
@@ -42,6 +45,7 @@ pub(crate) use self::archive::{JobEntries, Pins};
 pub(crate) use self::deletion::EndedJob;
 pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::hints::{Hint, HintWatch};
+pub(crate) use self::history::JobCosts;
 pub(crate) use self::jobs::{
     JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, TEXTS, checkpoints_prefix, lacks_text, log_prefix,
     receipt_prefix, result_prefix, rows_prefix, sound_inputs_prefix,

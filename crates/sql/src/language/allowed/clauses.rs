@@ -271,6 +271,7 @@ fn check_table_name(name: &ObjectName, arguments: Option<&TableFunctionArgs>) ->
         None if is_file => NO_FILES,
         // The PostgreSQL port leaves this in, to tell a table from a WITH query of the same name.
         None if matches!(&name.0[..], [schema, _] if schema.to_string() == "public") => return Ok(()),
+        None if super::is_system_jobs(name) => return Ok(()),
         None if name.0.len() > 1 => {
             "Tables have plain names, with no schema; add files with `firstlight table add NAME PATH`"
         }

@@ -11,14 +11,21 @@ mod expressions;
 use std::fmt::Display;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, OrderByExpr, Query, Select, Spanned, TableFactor, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName, OrderByExpr, Query, Select, Spanned, TableFactor, Visitor};
 
+use super::SYSTEM_JOBS;
 use super::walk::walk;
 use crate::error::{Error, Result};
 
 /// Checks a query as it was parsed, before any rewriting.
 pub(super) fn check(query: &Query) -> Result<()> {
     walk(query, &mut AllowList).break_value().map_or(Ok(()), Err)
+}
+
+/// Whether this names the one table that has a schema of its own.
+pub(super) fn is_system_jobs(name: &ObjectName) -> bool {
+    let parts = name.0.iter().map(|part| part.as_ident().map(|it| it.value.to_lowercase()).unwrap_or_default());
+    parts.eq(SYSTEM_JOBS.split('.'))
 }
 
 /// Each check looks at one node, and leaves the node's children to the visit.
