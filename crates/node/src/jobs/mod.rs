@@ -17,9 +17,11 @@
 //! | `output` | commits the files that a job writes |
 //! | `saving` | makes a job's change to the saved views and tables |
 
+pub(crate) mod analysis;
 pub(crate) mod answer_schema;
 mod changed_tables;
 pub(crate) mod event;
+pub(crate) mod history;
 pub(crate) mod hosting;
 pub(crate) mod job;
 pub(crate) mod joined;
