@@ -8,10 +8,15 @@ use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use firstlight_model::mix;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::budget;
+use crate::error::Result;
 use crate::page::{HashRange, Page};
 
 /// The column of aggregate state that serves only the estimator. Its floats are rounded in the order of their rows.
 pub(crate) const OBSERVATIONS_FIELD: &str = "observations";
+
+/// So many rows take a few milliseconds.
+const ROWS_IN_A_STEP: usize = 1 << 18;
 
 const NULL_WORD: u64 = 0x4e55_4c4c_2072_6f77;
 
@@ -24,6 +29,19 @@ pub fn of_slices(page: &Page, partitions: u32) -> u64 {
     }
     let columns = page.batch().schema_ref().fields().iter().zip(page.batch().columns()).skip(1);
     sum(&absorb(states, columns.filter(|(field, _)| field.name() != OBSERVATIONS_FIELD).map(|(_, column)| column)))
+}
+
+/// [`of_slices`], for a chunk's page. A join can make that of any size, so the task may yield between steps.
+pub fn in_steps(page: &Page, partitions: u32) -> Result<u64> {
+    let mut digest = 0_u64;
+    for first in (0..page.rows()).step_by(ROWS_IN_A_STEP) {
+        if first > 0 {
+            budget::check()?;
+        }
+        let rows = page.batch().slice(first, ROWS_IN_A_STEP.min(page.rows() - first));
+        digest = digest.wrapping_add(of_slices(&Page::new(rows), partitions));
+    }
+    Ok(digest)
 }
 
 /// A digest of so many `rows` of `columns`.
@@ -130,6 +148,17 @@ mod tests {
         assert_ne!(first, digest(&[(0, 1, 2), (5, 0, 0), (u32::MAX, 3, 4)]), "two rows swapped partitions");
         assert_ne!(first, digest(&[(0, 1, 4), (5, 3, 2), (u32::MAX, 0, 0)]), "two rows swapped values");
         assert_ne!(first, digest(&[(0, 1, 2), (5, 3, 4)]), "a row of zeros is missing");
+    }
+
+    #[test]
+    fn a_digest_in_steps_is_that_of_the_whole_page() {
+        let rows = 0..2 * ROWS_IN_A_STEP as u32 + 5;
+        let columns: [(_, ArrayRef); _] = [
+            ("hash", Arc::new(UInt32Array::from_iter_values(rows.clone().map(|row| row << 12)))),
+            ("", Arc::new(Int64Array::from_iter_values(rows.map(i64::from)))),
+        ];
+        let page = Page::new(RecordBatch::try_from_iter(columns).unwrap());
+        assert_eq!(in_steps(&page, 7).unwrap(), of_slices(&page, 7));
     }
 
     #[test]

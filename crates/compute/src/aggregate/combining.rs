@@ -3,7 +3,7 @@
 use std::slice::from_ref;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{concat, concat_batches};
+use arrow::compute::concat;
 use arrow::datatypes::Int64Type;
 
 use super::alignment::Alignment;
@@ -53,7 +53,11 @@ impl Aggregation {
                 budget::check()?;
             }
         }
-        concat_batches(&self.schema, merged.iter().map(Page::batch)).map(Page::new).map_err(failure)
+        let column = |place: usize| {
+            budget::check()?;
+            concat(&Vec::from_iter(merged.iter().map(|page| page.batch().column(place).as_ref()))).map_err(failure)
+        };
+        self.page((0..self.schema.fields().len()).map(column).collect::<Result<_>>()?)
     }
 
     /// Gives each group of `page` new `keys`, and merges those that then agree. The page may be of any aggregation with the

@@ -74,10 +74,10 @@ impl Aggregation {
 
     /// The [digest](digest::of_slices) of a page's state. Whether a chunk's page is sparse depends on its batches.
     pub fn digest(&self, page: &Page, partitions: u32) -> Result<u64> {
-        Ok(match is_sparse(page) && page.rows() > 0 {
-            true => digest::of_slices(&self.merge_sparse(&[page], false, Detail::Nothing)?, partitions),
-            false => digest::of_slices(page, partitions),
-        })
+        match is_sparse(page) && page.rows() > 0 {
+            true => digest::in_steps(&self.merge_sparse(&[page], false, Detail::Nothing)?, partitions),
+            false => digest::in_steps(page, partitions),
+        }
     }
 
     /// A chunk's sparse page, given its hash and key `columns`, if that is the smaller form. `units` are as

@@ -15,12 +15,15 @@ use super::codec::{decode, encode, outline};
 use super::page_table::{MemoryPage, PageMetadata, PageTable};
 use super::sizing::{Pinned, hashes_of, owned, split, starts_its_parent, used_bytes};
 use super::store::RunStore;
-use crate::budget::reserve_if_large;
+use crate::budget::{self, reserve_if_large};
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
 
 /// How many of its first hashes a run remembers.
 pub(super) const SAMPLED_HASHES: usize = 64;
+
+/// A chunk's page may have hundreds of pieces to copy or spill. A task may yield after so many.
+const PIECES_BETWEEN_CHECKS: usize = 16;
 
 /// The pages that are cut from one larger page may share its allocations, if those are no more than this many pages.
 const SHARED_PAGES_MAX: u64 = 64;
@@ -212,7 +215,11 @@ impl RunWriter {
     pub fn push(&mut self, page: Page) -> Result<()> {
         if self.failure.is_none() {
             let page_bytes = self.holder.page_table.run_store().budget().page_bytes;
-            self.failure = split(page, page_bytes).into_iter().try_for_each(|piece| self.append_plain(piece)).err();
+            let append = |(piece, count): (Page, usize)| {
+                self.append_plain(piece)?;
+                if count.is_multiple_of(PIECES_BETWEEN_CHECKS) { budget::check() } else { Ok(()) }
+            };
+            self.failure = split(page, page_bytes).into_iter().zip(1..).try_for_each(append).err();
         }
         self.failure.clone().map_or(Ok(()), Err)
     }

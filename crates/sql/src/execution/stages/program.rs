@@ -119,7 +119,7 @@ impl Program for StagedProgram {
     }
 
     fn digest(&self, page: &Page) -> firstlight_compute::Result<u64> {
-        Ok(digest::of_slices(page, self.partitions))
+        digest::in_steps(page, self.partitions)
     }
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
