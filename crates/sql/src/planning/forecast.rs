@@ -42,6 +42,10 @@ pub(crate) struct StateForecast {
     rows: Option<f64>,
     /// The share of them that a usable estimate needs, likewise.
     pub(super) needed_share: Option<f64>,
+    /// If the planning sample was one of keys by which the query groups, the figures above are too low. These are then the
+    /// groups of all the table's keys, and their size. Otherwise they are zero.
+    groups_of_all_keys: f64,
+    bytes_of_all_keys: f64,
 }
 
 impl StateForecast {
@@ -52,9 +56,10 @@ impl StateForecast {
         group_bytes: 0.0,
         rows: None,
         needed_share: None,
+        groups_of_all_keys: 0.0,
+        bytes_of_all_keys: 0.0,
     };
-    const TINY: StateForecast =
-        StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0, rows: None, needed_share: None };
+    const TINY: StateForecast = StateForecast { groups_in_a_block: 1, state_bytes: 0.0, ..StateForecast::DEFAULT };
 
     /// The forecast for a job of at most this many `rows`, if its planning sample showed that few of them qualify. Most
     /// queries have few groups, and each needless reducer slows every estimate. So the state is taken to be small unless
@@ -76,7 +81,7 @@ impl StateForecast {
 
     /// How many reducers the state calls for.
     pub(crate) fn reducers(&self) -> u32 {
-        reducers_for(self.state_bytes)
+        reducers_for(self.state_bytes.max(self.bytes_of_all_keys))
     }
 
     /// How much state so many `nodes` will send in all, for a job of at most so many `rows`, if each has met every group.
@@ -88,6 +93,11 @@ impl StateForecast {
     /// How many groups there will be. It is not finite if no planning sample showed that.
     pub(super) fn groups(&self) -> f64 {
         self.state_bytes / self.group_bytes
+    }
+
+    /// The same, with those of the keys that a sample of keys hides.
+    pub(super) fn groups_in_table(&self) -> f64 {
+        if self.groups_of_all_keys > self.groups() { self.groups_of_all_keys } else { self.groups() }
     }
 
     /// The largest share of the table's rows that is worth reading from its kept sample.
@@ -188,8 +198,7 @@ fn of_a_block(mapper: &Mapper, split: &PlanSplit, plan: &Plan, block: BlockId) -
         groups_in_a_block: extrapolate(groups, to_block) as u64,
         state_bytes,
         group_bytes: state_bytes / extrapolate(groups, to_job),
-        rows: None,
-        needed_share: None,
+        ..StateForecast::DEFAULT
     })
 }
 
@@ -232,13 +241,21 @@ fn of_random_rows(
     let groups = extrapolate(implied, to_job).min(rows_in_job);
     let sizes = [&quarter, &all].map(|(page, _)| bytes_of(page) / page.rows() as f64);
     let mut group_bytes = extrapolate(sizes, to_job);
-    if KeyUse::of(split).is_some_and(|it| it.design.counts_keys()) {
+    let key_design = KeyUse::of(split).map(|it| it.design).unwrap_or_default();
+    if key_design.counts_keys() {
         // A level has only its share of the keys, so their lists seem to stop growing. Scaling is capped, since it also
         // scales the heavy hitters, which are all in this level.
         let scaled = extrapolate(sizes, to_job * share) / share;
         group_bytes = group_bytes.max(scaled.min(StateForecast::DEFAULT.state_bytes / groups));
     }
+    // A sample of keys repeats its own keys as often as the table does, and hides all the others but for the heavy hitters.
+    let to_level = (to_job * share).max(1.0);
+    let in_level = extrapolate(implied, to_level).min(rows_in_job * share);
+    let in_table = (in_level - key_design.heavy_hitters as f64).max(0.0) / share;
+    let groups_of_all_keys = if key_design.is_grouped_by_key { in_table } else { 0.0 };
     Ok(StateForecast {
+        groups_of_all_keys,
+        bytes_of_all_keys: groups_of_all_keys * extrapolate(sizes, to_level),
         groups_in_a_block: implied[1].min(rows_in_job / f64::from(plan.scan.len())) as u64,
         state_bytes: group_bytes * groups,
         group_bytes,

@@ -116,7 +116,7 @@ pub(super) fn by_forecast(
             None => forecast.affordable_share(&split) >= 1.0,
             // Blocks split keys, so they retire no inner aggregate. A receipt could not tell which rows they have repeated.
             Some(_) if options.receipt || !key_use.design.has_distinct_inner_groups() => false,
-            Some(_) => options.until_error.is_some() || forecast.groups() <= RETIRED_GROUPS_MAX,
+            Some(_) => options.until_error.is_some() || forecast.groups_in_table() <= RETIRED_GROUPS_MAX,
         };
         // A block that is wholly in the sample could retire nothing.
         sampled.planner.retires = can_retire && unretired_blocks(&split.path, &plan.scan, &sampled.scan).is_empty();
