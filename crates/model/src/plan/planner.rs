@@ -36,6 +36,9 @@ pub struct PlannerFlags {
     /// If the job takes the place of one that outlived its build, the value that `now()` had there.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub former_now: Option<DateTime<Utc>>,
+    /// Whether window functions that total a few large partitions are rewritten as joins with an aggregate.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    pub joins_window_totals: bool,
 }
 
 /// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade does not change its

@@ -37,7 +37,8 @@ pub(crate) struct WithinKeys {
     pub scan: ScanPath,
     /// The key's place among the columns of `scan`.
     pub key_place: usize,
-    scans: usize,
+    /// What each of the query's own scans asks of a row of `scan`, if anything.
+    pub conditions: Vec<Option<Expr>>,
 }
 
 impl WithinKeys {
@@ -67,14 +68,14 @@ impl WithinKeys {
         if !suits {
             return Ok(None);
         }
-        let scan = shared_scan(&own, key)?;
+        let (scan, conditions) = shared_scan(&own, key)?;
         Ok(Some(WithinKeys {
             inner: ScanPath { operators: inner.to_vec(), ..path.clone() },
             outer,
             aggregate: aggregate.clone(),
             key_place: scan.columns.partition_point(|&column| column < key),
             scan,
-            scans: own.len(),
+            conditions,
         }))
     }
 
@@ -82,7 +83,8 @@ impl WithinKeys {
     pub(crate) fn design(&self) -> Result<KeyDesign> {
         let key_rows = self.scan.table.sample().and_then(|sample| sample.largest_key_rows()).unwrap_or(KEY_ROWS_MAX);
         Ok(KeyDesign {
-            largest_key_rows: (key_rows as f64).powi(self.scans as i32) * self.copies_in(&self.aggregate.input)?,
+            largest_key_rows: (key_rows as f64).powi(self.conditions.len() as i32)
+                * self.copies_in(&self.aggregate.input)?,
             table_rows: self.scan.table_rows() as f64,
             inner_groups: Some(InnerGroups { have_aggregates: false, are_one_for_a_key: true }),
             ..KeyDesign::default()
@@ -170,16 +172,18 @@ fn is_one_of(expr: &Expr, columns: &[Column]) -> bool {
     expr.clone().unalias_nested().data.try_as_col().is_some_and(|column| columns.contains(column))
 }
 
-/// A scan of the table of `paths`, with all their columns and the `key`, of the rows that any of them may need.
-fn shared_scan(paths: &[&ScanPath], key: usize) -> Result<ScanPath> {
+/// A scan of the table of `paths`, with all their columns and the `key`, of the rows that any of them may need. Also
+/// returns the condition of each.
+fn shared_scan(paths: &[&ScanPath], key: usize) -> Result<(ScanPath, Vec<Option<Expr>>)> {
     let scan = scan_of_all(paths, Some(key))?;
     let of_path = |path: &&ScanPath| {
         let conditions = path.conditions().into_iter().filter_map(|condition| restated(condition, &path.name).ok());
         conjunction(conditions.filter(|condition| !can_fail(condition, scan.schema())))
     };
-    let plan = match paths.iter().map(of_path).collect::<Option<Vec<_>>>().and_then(disjunction) {
+    let conditions = Vec::from_iter(paths.iter().map(of_path));
+    let plan = match conditions.iter().cloned().collect::<Option<Vec<_>>>().and_then(disjunction) {
         Some(condition) => LogicalPlan::Filter(Filter::try_new(condition, Arc::new(scan))?),
         None => scan,
     };
-    Ok(ScanPath::all_in(&plan).swap_remove(0))
+    Ok((ScanPath::all_in(&plan).swap_remove(0), conditions))
 }

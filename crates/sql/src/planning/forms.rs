@@ -8,13 +8,14 @@ use firstlight_model::{Options, Plan};
 use super::layout::choice::Choices;
 use super::layout::query::physical_plan;
 use super::layout::united_aggregates::with_united_aggregates;
+use super::layout::window_totals;
 use super::small_keys::groups_by_small_keys;
 use super::{joins, stored, within_keys};
 use crate::analysis::estimable_form::EstimableForm;
 use crate::analysis::sample_key::{counts_keys, grouped_by_key_first, on_key_samples};
 use crate::error::{Error, Result};
 use crate::language::{Query, Tables};
-use crate::physical::PhysicalPlan;
+use crate::physical::{BranchSource, PhysicalPlan};
 
 /// Plans a query on the sample of one of its tables' ids if only that can estimate it, and otherwise on the main samples.
 /// Also returns the query, over the tables that the plan pins.
@@ -30,11 +31,12 @@ pub(crate) fn with_best_sample(request: &Request, query: Query, tables: &Tables)
             plan.planner.is_in_estimable_form = true;
             return Ok((estimable, plan));
         }
-        if let Some(plan) = within_keys::plan(request, &query, tables)? {
+        let stages_filter_by_keys = || has_key_list(&query, &request.options);
+        if let Some(plan) = within_keys::plan(request, &query, tables, stages_filter_by_keys)? {
             return Ok((query, plan));
         }
         for (by_key, tables) in on_key_samples(&query, tables)? {
-            if let Some(plan) = within_keys::plan(request, &by_key, &tables)? {
+            if let Some(plan) = within_keys::plan(request, &by_key, &tables, stages_filter_by_keys)? {
                 return Ok((by_key, plan));
             }
             if (counts_keys(&by_key)? || groups_by_small_keys(&by_key)) && !counts_keys(&query)? {
@@ -48,18 +50,35 @@ pub(crate) fn with_best_sample(request: &Request, query: Query, tables: &Tables)
     plan_of(request, &query, tables).map(|plan| (query, plan))
 }
 
+/// Whether the query's stages filter one side of a join by the other's keys.
+fn has_key_list(query: &Query, options: &Options) -> Result<bool> {
+    let query = rewritten(query.clone(), options)?;
+    let physical = physical_plan(&query.plan, options, Choices::make(&query.plan, options)?)?;
+    let mut branches = physical.stages.iter().flat_map(|stage| &stage.branches);
+    Ok(branches.any(|branch| matches!(branch.source, BranchSource::KeyList(..))))
+}
+
 fn plan_of(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let query = rewritten(query.clone(), &request.options)?;
+    if !window_totals::pays(&query, &request.options)? {
+        return laid_out(request, &query, tables);
+    }
+    let mut plan = laid_out(request, &window_totals::as_joins(query, &request.options)?, tables)?;
+    plan.planner.joins_window_totals = true;
+    Ok(plan)
+}
+
+fn laid_out(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let choices = Choices::make(&query.plan, &request.options)?;
     if choices.has_stages
-        && let Some(by_key) = grouped_by_key_first(&query)?
+        && let Some(by_key) = grouped_by_key_first(query)?
         && let choices @ Choices { has_stages: false, .. } = Choices::make(&by_key.plan, &request.options)?
     {
         let mut plan = stored::plan(request, &by_key, tables, choices)?;
         plan.planner.has_long_lists = true;
         return Ok(plan);
     }
-    stored::plan(request, &query, tables, choices)
+    stored::plan(request, query, tables, choices)
 }
 
 /// Applies the rewrites that need no flag, since they depend only on the tables' indexes.
@@ -73,6 +92,9 @@ pub(crate) fn restore(query: Query, plan: &Plan) -> Result<(Query, PhysicalPlan)
     let form = plan.planner.is_in_estimable_form.then(|| EstimableForm::of(&query, &plan.options));
     let (mut query, choices) =
         (rewritten(form.flatten().map_or(query, |form| form.query), &plan.options)?, Choices::stored_in(plan));
+    if plan.planner.joins_window_totals {
+        query = window_totals::as_joins(query, &plan.options)?;
+    }
     // Only this form can do without stages for its long lists.
     if choices.has_long_lists && !choices.has_stages {
         query = grouped_by_key_first(&query)?.unwrap_or(query);

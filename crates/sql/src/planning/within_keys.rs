@@ -2,6 +2,8 @@
 //!
 //! Invariant: such a plan always starts with the sample of keys. Without that, stages give the same answer.
 
+use arrow::array::{AsArray, BooleanArray};
+use datafusion::logical_expr::Expr;
 use firstlight_compute::aggregate::hash_keys;
 use firstlight_compute::{Request, budget};
 use firstlight_model::Plan;
@@ -14,7 +16,7 @@ use crate::analysis::within_keys::WithinKeys;
 use crate::error::Result;
 use crate::execution::within_keys::aggregate_keys;
 use crate::language::{Query, Tables};
-use crate::operators::{Grouping, RowBatch, ScanPath};
+use crate::operators::{Expression, Grouping, RowBatch, ScanPath};
 
 /// The coordinator merges the aggregate's groups, so they must be few. The planner looks at about this many rows...
 const PLANNING_ROWS: usize = 1 << 17;
@@ -22,9 +24,19 @@ const PLANNING_ROWS: usize = 1 << 17;
 const ROWS_PER_GROUP_MIN: usize = 4;
 /// One key alone may give a group that many, so the groups that the whole scan is forecast to have are limited too.
 const GROUPS_MAX: f64 = 1e6;
+/// Shuffling and joining a row costs about as much as scanning this many.
+const SCANS_PER_SHUFFLE: usize = 32;
 
 /// The plan, if the query is of this kind and its table's sample can serve it.
-pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Option<Plan>> {
+///
+/// It shuffles every row that any side of a self-join needs. So it gives way to stages if one side is far smaller than another,
+/// and `stages_filter_by_keys`: they then shuffle only the rows that have that side's keys.
+pub(crate) fn plan(
+    request: &Request,
+    query: &Query,
+    tables: &Tables,
+    stages_filter_by_keys: impl FnOnce() -> Result<bool>,
+) -> Result<Option<Plan>> {
     let Some(parts) = WithinKeys::of(&query.plan)? else { return Ok(None) };
     let joined = Vec::from_iter(ScanPath::all_in(&query.plan).into_iter().filter(|it| it.name != parts.scan.name));
     let mut plan = base_plan(request, query, tables, Some(&parts.scan), &joined);
@@ -33,21 +45,43 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(MANY_REDUCERS)).max(1);
     let Some(kept) = NeededSample::of(&parts.scan, &plan, 0.0) else { return Ok(None) };
     // A block that cannot be read, or an expression that fails, is left for the other plan to report.
-    let has_few_groups = within_work_limit(|| Ok(has_few_groups(&parts, &kept, plan.weight).unwrap_or(false)))?;
-    Ok(starting_with_sample(&plan, request, &parts.scan, 1.0).filter(|_| has_few_groups == Some(true)))
+    let look = || -> Result<_> {
+        let batches = planning_rows(&parts, &kept)?;
+        Ok((has_few_groups(&parts, &batches, plan.weight)?, has_selective_side(&parts, &batches)?))
+    };
+    let Some((true, has_selective_side)) = within_work_limit(|| Ok(look().ok()))?.flatten() else { return Ok(None) };
+    if has_selective_side && stages_filter_by_keys()? {
+        return Ok(None);
+    }
+    Ok(starting_with_sample(&plan, request, &parts.scan, 1.0))
 }
 
-fn has_few_groups(parts: &WithinKeys, kept: &NeededSample<'_>, scanned_rows: u64) -> Result<bool> {
+fn planning_rows(parts: &WithinKeys, kept: &NeededSample<'_>) -> Result<Vec<RowBatch>> {
     let (table, mut batches) = (&parts.scan.table, Vec::<RowBatch>::new());
-    let Some(sample) = table.sample() else { return Ok(false) };
+    let Some(sample) = table.sample() else { return Ok(batches) };
     for block in kept.lowest_level().0 {
         if batches.iter().map(|rows| rows.count).sum::<usize>() < PLANNING_ROWS {
             let read = sample.read(table, block - table.block_count(), &parts.scan.columns, &budget::check)?;
             batches.extend(read.into_iter().map(|it| RowBatch::from(it).decoded()).collect::<Result<Vec<_>, _>>()?);
         }
     }
+    Ok(batches)
+}
+
+fn has_selective_side(parts: &WithinKeys, batches: &[RowBatch]) -> Result<bool> {
+    let rows_of_side = |condition: &Option<Expr>| -> Result<usize> {
+        let Some(condition) = condition else { return Ok(batches.iter().map(|rows| rows.count).sum()) };
+        let condition = Expression::compile(condition, &parts.scan.schema)?;
+        let passing = |rows| Ok(condition.evaluate(rows)?.as_boolean_opt().map_or(0, BooleanArray::true_count));
+        batches.iter().map(passing).sum()
+    };
+    let rows = parts.conditions.iter().map(rows_of_side).collect::<Result<Vec<_>>>()?;
+    Ok(rows.iter().min().zip(rows.iter().max()).is_some_and(|(least, most)| (least + 1) * SCANS_PER_SHUFFLE < *most))
+}
+
+fn has_few_groups(parts: &WithinKeys, batches: &[RowBatch], scanned_rows: u64) -> Result<bool> {
     let grouping = Grouping::new(&parts.aggregate, true)?;
-    let page = aggregate_keys(parts, &grouping, &batches, None)?;
+    let page = aggregate_keys(parts, &grouping, batches, None)?;
     let rows: f64 = grouping.aggregation.totals(&page).first().into_iter().flatten().sum();
     if parts.aggregate.group_expr.is_empty() {
         return Ok(true);

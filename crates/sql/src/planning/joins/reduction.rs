@@ -248,7 +248,7 @@ fn is_affordable(source: &LogicalPlan, rows: u64, limits: SizeLimits) -> bool {
 }
 
 /// Whether `plan` only scans, filters and joins by keys, and so has the same rows wherever it is evaluated.
-pub(super) fn is_repeatable(plan: &LogicalPlan) -> bool {
+pub(crate) fn is_repeatable(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Filter, Projection, SubqueryAlias, TableScan};
     let is_other = |node: &LogicalPlan| match node {
         LogicalPlan::Join(join) => Ok(join.on.is_empty()),

@@ -24,3 +24,4 @@ mod top_ranks;
 pub(super) mod united_aggregates;
 mod united_totals;
 mod value_lists;
+pub(super) mod window_totals;
