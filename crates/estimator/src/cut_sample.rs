@@ -265,6 +265,10 @@ impl<'a> CutSample<'a> {
         // By measure, one group's totals over the whole levels, the retired rows, and the rows that were read whole.
         let mut observed = vec![[0.0; 3]; aggregation.measures().len()];
         for (row, frame) in frames.iter().enumerate() {
+            // Most groups of a large state have no sampled row, and so no totals to scale.
+            if so_far.is_empty() && observations.is_some_and(|it| it.of(row).next().is_none()) {
+                continue;
+            }
             observed.fill([0.0; 3]);
             for observation in observations.iter().filter(|_| self.is_reweighted()).flat_map(|it| it.of(row)) {
                 let kind = match observation.block {
@@ -307,7 +311,8 @@ impl<'a> CutSample<'a> {
             Some(keys) => keys.independent_rows(observations.of(row), levels, self.scan.scale()),
             None => independent_rows(observations.of(row), levels),
         };
-        Some((0..page.rows()).map(|row| (of_group(row) + 0.5) as u64).sum())
+        let observed = (0..page.rows()).filter(|&row| observations.of(row).next().is_some());
+        Some(observed.map(|row| (of_group(row) + 0.5) as u64).sum())
     }
 
     /// What the census says of each group of `page`. It is empty unless the cut holds all of a census.

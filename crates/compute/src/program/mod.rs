@@ -96,7 +96,13 @@ pub trait Program: Send + Sync {
         Ok(EarlyResult::alone(self.reduce(state, coverage)?, coverage))
     }
 
-    /// The same, from an `earlier` result and the `changes` since. `None` if the whole state is needed after all.
+    /// Whether an `earlier` result that [is settled](EarlyResult::is_settled) gives the answer at a later cut too. `added` is
+    /// all that the state has gained since, unmerged: a key may be in any number of those pages.
+    fn still_holds(&self, _earlier: &EarlyResult, _added: Pages<'_>) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// [`reduce_early`](Self::reduce_early), from an `earlier` result and the `changes` since. `None` if the whole state is needed after all.
     fn reduce_changes(
         &self,
         _earlier: &EarlyResult,

@@ -16,12 +16,14 @@ pub struct EarlyResult {
     pub coverage: Coverage,
     /// Present if the next can follow from this one: the hashes whose state that needs, even if they have not changed.
     pub watched: Option<Vec<u32>>,
+    /// Whether it rests only on keys that are whole already, so that [it may hold](super::Program::still_holds) at later cuts.
+    pub is_settled: bool,
 }
 
 impl EarlyResult {
     /// A result from which no later one can follow.
     pub fn alone(bytes: Bytes, coverage: &Coverage) -> EarlyResult {
-        EarlyResult { bytes, coverage: coverage.clone(), watched: None }
+        EarlyResult { bytes, coverage: coverage.clone(), watched: None, is_settled: false }
     }
 }
 

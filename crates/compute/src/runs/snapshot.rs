@@ -73,6 +73,11 @@ impl Snapshot {
     pub fn read<'a>(&self, range: HashRange, combiner: impl Combine + 'a) -> Pages<'a> {
         merge(self.runs.clone(), range, combiner)
     }
+
+    /// The pages of each run in turn. A key may be in several, and the hashes start again with each run.
+    pub fn read_unmerged(&self) -> Pages<'_> {
+        Box::new(self.runs.iter().flat_map(|run| run.read(HashRange::ALL)))
+    }
 }
 
 /// The union of two labels, which must be disjoint or a chunk would count twice. The protocol should never ask for an

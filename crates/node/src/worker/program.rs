@@ -99,6 +99,10 @@ impl Program for YieldingProgram {
         Ok(result.unwrap_or_else(|| EarlyResult::alone(WITHHELD.clone(), coverage)))
     }
 
+    fn still_holds(&self, earlier: &EarlyResult, added: Pages<'_>) -> Result<bool> {
+        Ok(budget::for_early_answer(|| self.program.still_holds(earlier, self.pausing(added)))?.unwrap_or(false))
+    }
+
     fn reduce_changes(
         &self,
         earlier: &EarlyResult,

@@ -21,7 +21,7 @@ use crate::scheduler::Priority;
 /// `pieces` are the state at the previous cut, and then the slices that `commit` adds to it.
 pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes)> {
     let job = &scope.job;
-    let small_change = scope.last_results.small_change(&scope.run_store, &pieces)?;
+    let change = scope.last_results.change(&scope.run_store, &pieces)?.filter(|_| !commit.complete);
     let state = gather(&scope.run_store, &commit, pieces)?;
     let state_bytes = snapshot_of(&state, &commit.cut.label())?.bytes();
     // The stages read the state themselves, and the last of them gives the partial result.
@@ -57,11 +57,8 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
         if commit.complete {
             return Ok((state.clone(), program.reduce(state.snapshot().read(HashRange::ALL, &program), &coverage)?));
         }
-        let (state, result) = match small_change {
-            Some(change) => {
-                drop(state);
-                change.reduce(&run_store, &program, &coverage)?
-            }
+        let (state, result) = match change {
+            Some(change) => change.reduce(state, &run_store, &program, &coverage)?,
             None => (state, None),
         };
         let result = result.map_or_else(|| program.reduce_early(state.read_and_compact(&program).1, &coverage), Ok)?;

@@ -19,8 +19,8 @@ struct LastResult {
     result: EarlyResult,
 }
 
-/// A partition's state at its last result, and the little that a cut adds to it.
-pub(super) struct SmallChange {
+/// A partition's state at its last result, and what a cut adds to it.
+pub(super) struct Change {
     earlier: EarlyResult,
     old: Snapshot,
     added: Snapshot,
@@ -30,13 +30,12 @@ impl LastResults {
     pub(super) fn remember(&self, state: &Data, result: &EarlyResult) {
         let mut results = self.0.lock();
         results.retain(|last| last.state.strong_count() > 0);
-        results.extend(
-            result.watched.is_some().then(|| LastResult { state: Arc::downgrade(state), result: result.clone() }),
-        );
+        let is_of_use = result.watched.is_some() || result.is_settled;
+        results.extend(is_of_use.then(|| LastResult { state: Arc::downgrade(state), result: result.clone() }));
     }
 
-    /// Takes the result for the first of `pieces`, which is the old state. It is of use if the others add little.
-    pub(super) fn small_change(&self, run_store: &RunStore, pieces: &[Data]) -> Result<Option<SmallChange>> {
+    /// Takes the result for the first of `pieces`, which is the old state. The others are added to it.
+    pub(super) fn change(&self, run_store: &RunStore, pieces: &[Data]) -> Result<Option<Change>> {
         let Some((old, slices)) = pieces.split_first() else { return Ok(None) };
         let Some(last) = self.0.lock().extract_if(.., |last| last.state.as_ptr() == Arc::as_ptr(old)).next() else {
             return Ok(None);
@@ -44,23 +43,35 @@ impl LastResults {
         let added = RunSet::new(run_store, Purpose::Reducing);
         slices.iter().try_for_each(|slice| added.absorb(&slice.snapshot()))?;
         let (old, added) = (snapshot_of(old, &last.result.coverage.cut.label())?, added.snapshot());
-        let watched = last.result.watched.as_ref().map_or(0, Vec::len);
-        let is_worthwhile = old.bytes() > run_store.page_bytes() && is_small_change(&old, &added, watched);
-        Ok(is_worthwhile.then_some(SmallChange { earlier: last.result, old, added }))
+        Ok(Some(Change { earlier: last.result, old, added }))
     }
 }
 
-impl SmallChange {
-    /// The state at the cut of `coverage`, and its result, unless `program` needs the whole state for that.
+impl Change {
+    /// The result at the cut of `coverage`, unless `program` needs a pass over all the `state` for that. Also returns that state,
+    /// whose runs may have been merged.
     pub(super) fn reduce(
         self,
+        state: Data,
         run_store: &RunStore,
         program: &dyn Program,
         coverage: &Coverage,
     ) -> Result<(Data, Option<EarlyResult>)> {
-        let addition = Addition::new(run_store, self.old, self.added, program)?;
-        let [before, after] = addition.before_and_after(self.earlier.watched.as_deref().unwrap_or_default());
-        let result = program.reduce_changes(&self.earlier, Changes { before, after }, coverage)?;
+        let Change { earlier, old, added } = self;
+        if earlier.is_settled && program.still_holds(&earlier, added.read_unmerged())? {
+            drop((old, added));
+            // As in a blocking job, the runs are merged once, at the end, unless that pays sooner.
+            state.compact(program)?;
+            // The result has not counted the added rows, so no later one can be had by taking them back.
+            return Ok((state, Some(EarlyResult { coverage: coverage.clone(), watched: None, ..earlier })));
+        }
+        let is_small =
+            |watched: &&[u32]| old.bytes() > run_store.page_bytes() && is_small_change(&old, &added, watched.len());
+        let Some(watched) = earlier.watched.as_deref().filter(is_small) else { return Ok((state, None)) };
+        drop(state);
+        let addition = Addition::new(run_store, old, added, program)?;
+        let [before, after] = addition.before_and_after(watched);
+        let result = program.reduce_changes(&earlier, Changes { before, after }, coverage)?;
         let state = addition.into_state();
         if result.is_some() {
             state.merge_smallest(program)?;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: only the bare column counts as the key. An expression of it may give one value to keys of several levels.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -35,6 +36,9 @@ pub(crate) struct Nested {
     /// Whether the outer groups follow from inner counts or sums, as in a histogram. An inner group that is only partly
     /// read then falls in an outer group that may not exist.
     pub is_grouped_by_totals: bool,
+    /// The outer keys, over the inner aggregate's columns, if an inner group always has the outer keys of one of its parts. That
+    /// is so if they follow from its own keys and at most one minimum or maximum.
+    pub keys_of_a_part: Option<Vec<Expr>>,
 }
 
 impl KeyUse {
@@ -131,18 +135,24 @@ impl Nested {
 
         // The inner aggregate's output has its keys first.
         let (keys, calls) = (inner.group_expr.len(), calls_of(inner)?);
-        let mut calls_in_keys = origins.iter().flat_map(|it| lineage.sources(it)).filter_map(|it| it.checked_sub(keys));
-        let is_grouped_by_totals = calls_in_keys.any(|call| !matches!(calls[call].0, Function::Min | Function::Max));
+        let sources = origins.iter().flat_map(|it| lineage.sources(it));
+        let calls_in_keys = BTreeSet::from_iter(sources.filter_map(|it| it.checked_sub(keys)));
+        let is_extreme = |&call: &usize| matches!(calls[call].0, Function::Min | Function::Max);
+        let is_grouped_by_totals = !calls_in_keys.iter().all(is_extreme);
         let is_outer_key = |place: usize| {
             let is_column = |origin: &&Origin| matches!(origin, Origin::Formula(Expr::Column(_)));
             origins.iter().filter(is_column).any(|origin| lineage.sources(origin) == [place])
         };
         let may_repeat = split.on_reducers.iter().any(|operator| !operator.other_inputs().is_empty());
         let are_one_for_a_key = !may_repeat && (0..keys).all(|place| place == key_place || is_outer_key(place));
+        let formulas = origins.iter().cloned().map(Origin::formula).collect::<Option<_>>();
+        // The formulas do not say what a join makes of an inner group.
+        let keys_of_a_part = formulas
+            .filter(|_| !is_grouped_by_totals && calls_in_keys.len() <= 1 && !may_repeat && !has_grouping_sets(node));
 
         let outer = PlanSplit::along(ScanPath { operators: operators.to_vec(), ..split.path.clone() });
         let inner_groups = InnerGroups { have_aggregates: !calls.is_empty(), are_one_for_a_key };
-        Some((Nested { key_place, outer, is_grouped_by_totals }, inner_groups))
+        Some((Nested { key_place, outer, is_grouped_by_totals, keys_of_a_part }, inner_groups))
     }
 }
 

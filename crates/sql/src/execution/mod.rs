@@ -33,6 +33,7 @@ pub(crate) mod replication;
 pub(crate) mod sample_reader;
 pub(crate) mod sampled_scan;
 pub(crate) mod scan_reader;
+mod settled;
 mod stages;
 pub(crate) mod thinning;
 pub(crate) mod top_k;

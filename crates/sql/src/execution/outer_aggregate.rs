@@ -102,6 +102,11 @@ impl OuterAggregate {
         Ok(Some(OuterState { whole: vec![self.merged([&old.whole])?], ..new }))
     }
 
+    /// What the whole keys gave an `earlier` partial result.
+    pub(super) fn of_whole_keys(&self, earlier: &Bytes) -> Result<Page> {
+        self.merged([&decode(earlier)?.whole])
+    }
+
     fn merged<'a>(&self, states: impl IntoIterator<Item = &'a CandidateRows>) -> Result<Page> {
         let (aggregation, mut pages) = (&self.grouping.aggregation, Vec::new());
         for rows in states.into_iter().filter_map(|state| state.rows().transpose()) {

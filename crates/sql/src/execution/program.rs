@@ -126,6 +126,11 @@ impl Program for SampledProgram {
         }
     }
 
+    fn still_holds(&self, earlier: &EarlyResult, added: Pages<'_>) -> firstlight_compute::Result<bool> {
+        let Some(whole_keys) = &self.whole_keys else { return Ok(false) };
+        whole_keys.still_holds(&self.mapper.grouping, earlier, self.aggregated(added))
+    }
+
     fn reduce_changes(
         &self,
         earlier: &EarlyResult,

@@ -62,6 +62,7 @@ impl AnswerBuilder {
             bytes: partial.to_bytes()?,
             coverage: coverage.clone(),
             watched: can_follow.then_some(partial.leaders),
+            is_settled: false,
         })
     }
 

@@ -28,6 +28,7 @@ use super::estimator_setup::estimator_with;
 use super::outer_aggregate::{OuterAggregate, OuterState};
 use super::outgrown_keys::KeySizes;
 use super::sampled_scan::sample_of;
+use super::settled::{OuterKeys, PossibleGroups};
 use super::units::{UnitGrouper, as_read_whole, carrying};
 use crate::analysis::block_statistics::outer_statistics;
 use crate::analysis::sample_key::{KeyUse, Nested};
@@ -62,6 +63,9 @@ struct InnerGroups {
     outer: OuterAggregate,
     /// Empty counts, if the sample lacks some files, with the design that ranks the keys.
     key_sizes: Option<(KeySizes, SampleDesign)>,
+    /// Whether a result [may be settled](super::settled), and how to find the groups of partial keys, if those are shown.
+    may_settle: bool,
+    outer_keys: Option<OuterKeys>,
 }
 
 impl WholeKeys {
@@ -95,10 +99,47 @@ impl WholeKeys {
             return Ok(EarlyResult::alone(answers.reduce(grouping, Box::new(observed), coverage)?, coverage));
         };
         let mut heavy = Vec::new();
-        let outcome = nested.reduce(grouping, state, coverage, held, &mut heavy);
+        let may_settle = nested.may_settle && levels > 0 && usize::from(levels) == self.scan.levels().len();
+        let mut possible = PossibleGroups::new(nested.outer_keys.as_ref().filter(|_| may_settle));
+        let outcome = nested.reduce(grouping, state, coverage, held, &mut heavy, &mut |groups| possible.add(groups));
+        let is_settled = match &outcome {
+            Ok(state) if may_settle && heavy.is_empty() => {
+                possible.are_among(nested.outer.grouping.aggregation.combine(&state.whole)?.hashes())
+            }
+            _ => false,
+        };
         // Retiring a key changes what is observed of it, and observations cannot be taken back.
         let watched = outcome.is_ok().then_some(heavy).filter(|_| nested.outer.can_follow() && !self.retires);
-        Ok(EarlyResult { bytes: nested.outer.encode(outcome, coverage)?, coverage: coverage.clone(), watched })
+        Ok(EarlyResult {
+            bytes: nested.outer.encode(outcome, coverage)?,
+            coverage: coverage.clone(),
+            watched,
+            is_settled,
+        })
+    }
+
+    /// See [`Program::still_holds`](firstlight_compute::Program::still_holds).
+    pub(super) fn still_holds(
+        &self,
+        grouping: &Grouping,
+        earlier: &EarlyResult,
+        added: Pages<'_>,
+    ) -> firstlight_compute::Result<bool> {
+        let Some(nested) = &self.nested else { return Ok(false) };
+        let levels = self.scan.whole_levels(&earlier.coverage.cut);
+        let whole = nested.outer.of_whole_keys(&earlier.bytes)?;
+        let mut possible = PossibleGroups::new(nested.outer_keys.as_ref());
+        for page in added {
+            // The whole pass will meet a failure too, or show that only a part had it.
+            let Ok(groups) = grouping.evaluate(&page?) else { return Ok(false) };
+            possible.add(&groups);
+            // A heavy hitter or NULL may have had no row in the sample.
+            let has_only_partial_keys = held_keys(&self.design, &groups.columns[nested.key_place], levels)?.is_empty();
+            if !(has_only_partial_keys && possible.are_among(whole.hashes())) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Like [`AnswerBuilder::reduce_changes`]. Until another level is whole, only heavy hitters and partial keys change.
@@ -113,14 +154,15 @@ impl WholeKeys {
         let Some(nested) = self.nested.as_ref().filter(is_alike) else { return Ok(None) };
         let levels = self.scan.whole_levels(&coverage.cut);
         let (held, mut heavy) = (|keys: &ArrayRef| held_keys(&self.design, keys, levels), Vec::new());
-        let removed = nested.reduce(grouping, before, coverage, held, &mut Vec::new());
+        let removed = nested.reduce(grouping, before, coverage, held, &mut Vec::new(), &mut |_| ());
         // The whole pass will meet any failure too, and knows what to make of it.
-        let (Ok(removed), Ok(new)) = (removed, nested.reduce(grouping, after, coverage, held, &mut heavy)) else {
+        let (Ok(removed), Ok(new)) = (removed, nested.reduce(grouping, after, coverage, held, &mut heavy, &mut |_| ()))
+        else {
             return Ok(None);
         };
         let Some(state) = nested.outer.changed(&earlier.bytes, removed, new)? else { return Ok(None) };
         let bytes = nested.outer.encode(Ok(state), coverage)?;
-        Ok(Some(EarlyResult { bytes, coverage: coverage.clone(), watched: Some(heavy) }))
+        Ok(Some(EarlyResult { bytes, coverage: coverage.clone(), watched: Some(heavy), is_settled: false }))
     }
 
     /// Like [`AnswerBuilder::finish`], for what [`WholeKeys::reduce`] gave.
@@ -173,14 +215,21 @@ impl InnerGroups {
         columns: &[Column],
         copies: f64,
     ) -> Result<Self> {
-        let Nested { key_place, outer, is_grouped_by_totals } = nested;
+        let Nested { key_place, outer, is_grouped_by_totals, keys_of_a_part } = nested;
         let estimator = |statistics| estimator_with(split, plan, statistics).by_keys(design.clone());
         let node = outer.grouping.as_ref().ok_or_else(|| Failure::Permanent("an aggregate is missing".to_owned()))?;
         let below = (&split.path, split.path.operators.len() - outer.path.operators.len());
         let sample = sample_of(&split.path.table, &plan.scan);
         let of_inner_groups = outer_statistics(below, node, sample, design.largest_key_rows * copies)?;
+        let inner_keys = keys_of_a_part.zip(split.grouping.as_ref());
+        let outer_keys = inner_keys.and_then(|(keys, inner)| OuterKeys::new(keys, &inner.schema).ok());
         Ok(InnerGroups {
             key_place,
+            // A receipt counts every partial key, and so does an estimate that retires them.
+            may_settle: !plan.options.receipt
+                && !plan.planner.retires
+                && (is_grouped_by_totals || outer_keys.is_some()),
+            outer_keys,
             key_sizes: sample.and_then(|it| Some((KeySizes::new(it, &plan.scan, copies)?, it.design().clone()))),
             estimator: estimator(BlockStatistics::default()),
             pipeline: Pipeline::new(&split.on_reducers)?,
@@ -188,7 +237,7 @@ impl InnerGroups {
         })
     }
 
-    /// Also appends the hashes of the heavy hitters' groups to `heavy_hashes`.
+    /// Also appends the hashes of the heavy hitters' groups to `heavy_hashes`, and lets `inspect` see all the inner groups.
     fn reduce(
         &self,
         inner: &Grouping,
@@ -196,6 +245,7 @@ impl InnerGroups {
         coverage: &Coverage,
         held: impl Fn(&ArrayRef) -> firstlight_compute::Result<Vec<HeldKey>>,
         heavy_hashes: &mut Vec<u32>,
+        inspect: &mut dyn FnMut(&RowBatch),
     ) -> Result<OuterState<Vec<Page>>> {
         let sample = self.estimator.at(coverage)?;
         let mut pages = OuterState::<Vec<Page>>::default();
@@ -204,6 +254,7 @@ impl InnerGroups {
         for page in state {
             let page = page?;
             let groups = inner.evaluate(&page)?;
+            inspect(&groups);
             if let Some((sizes, design)) = &mut key_sizes {
                 // Only an aggregation that is observed counts its groups' rows.
                 let rows = inner.aggregation.observations(&page).and_then(|_| inner.aggregation.totals_of(0, &page));

@@ -18,7 +18,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::aggregate::READ_WHOLE;
 use firstlight_compute::aggregate::hash_keys;
-use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, digest};
+use firstlight_compute::{Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, digest};
 use firstlight_model::{BlockId, Chunk, Failure, Plan, Scan};
 use firstlight_storage::tables::SampleDesign;
 
@@ -190,7 +190,7 @@ impl Program for WithinKeysProgram {
     }
 
     fn digest(&self, page: &Page) -> firstlight_compute::Result<u64> {
-        Ok(digest::of_slices(page, self.partitions))
+        digest::in_steps(page, self.partitions)
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page, Failure> {
@@ -202,6 +202,24 @@ impl Program for WithinKeysProgram {
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes, Failure> {
         self.outer.encode(self.aggregate(state, coverage), coverage)
+    }
+
+    fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> Result<EarlyResult, Failure> {
+        let outcome = self.aggregate(state, coverage);
+        let levels = usize::from(self.scan.whole_levels(&coverage.cut));
+        let is_settled = outcome.is_ok() && levels == self.scan.levels().len() && !self.outer.needs_partial_keys();
+        Ok(EarlyResult { is_settled, ..EarlyResult::alone(self.outer.encode(outcome, coverage)?, coverage) })
+    }
+
+    /// Only the sample's keys count, and the blocks that the sample covers leave their rows out.
+    fn still_holds(&self, earlier: &EarlyResult, added: Pages<'_>) -> Result<bool, Failure> {
+        let levels = self.scan.whole_levels(&earlier.coverage.cut);
+        for page in added.take(if self.scan.is_covered_by_sample() { 0 } else { usize::MAX }) {
+            if !held_keys(&self.design, &rows_of(&page?).columns[self.parts.key_place], levels)?.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer, Failure> {
