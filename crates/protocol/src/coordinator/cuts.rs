@@ -246,6 +246,8 @@ impl CutAdvancer {
             Some((_, asked)) => asked.is_disjoint(&awaited) || self.has_timed_out(now),
             None if is_due => true,
             None if ramp_up.is_in_sample() => false,
+            // Past a sample one more round improves little, and an answer from large state costs much.
+            None if has_large_output && self.spec.scan.has_sample() => false,
             None if state.usable => awaited.is_empty() && !has_large_output && !self.spec.blocking,
             None => awaited.is_empty() || few_are_awaited && self.has_timed_out(now),
         };
