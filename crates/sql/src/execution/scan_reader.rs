@@ -16,7 +16,7 @@ use firstlight_storage::tables::Table;
 use super::sample_reader::{SampleReader, over_sample};
 use super::sampled_scan::sample_of;
 use crate::error::Result;
-use crate::operators::scan_filter::{BlockFilter, ScanFilter};
+use crate::operators::scan_filter::{BlockFilter, ScanFilter, send};
 use crate::operators::{KeyFilter, Pruner, ScanPath, Sink};
 
 pub(crate) struct ScanReader {
@@ -84,7 +84,10 @@ impl ScanReader {
 
     /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
     pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        let columns = self.columns_of(block);
+        let columns = match self.in_sample(block) {
+            Some(_) => self.columns_of(block),
+            None => self.scan_filter.columns_to_fetch(block),
+        };
         let fetch = match &self.sample {
             Some(sample) => sample.fetch(block, columns),
             None => self.table.fetch(block, &columns),
@@ -110,24 +113,17 @@ impl ScanReader {
         if let Some((sample, block)) = self.in_sample(block) {
             return sample.read(block, fractions, sink).map(|()| 0);
         }
-        let filter = self.scan_filter.for_block(block);
-        let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
         let sample = self.sample.as_ref().filter(|_| !self.repeats_sampled_rows);
         let mut unsampled = sample.map(|sample| sample.unsampled_rows(block)).transpose()?;
         let retiring = sample.filter(|_| self.retires);
         let mut drawn = retiring.map(|sample| sample.drawn_rows(block)).transpose()?;
-        let packed = std::iter::from_fn(|| batches.next_packed());
-        #[cfg(test)]
-        let packed = packed.flat_map(crate::tests::reruns::rebatched);
-        for batch in packed {
-            let batch = batch?;
+        self.scan_filter.read(block, |batch, filter| {
             let wanted = unsampled.as_mut().map(|rows| rows.next_rows(batch.num_rows())).transpose()?;
             if let (Some(sample), Some(drawn), Some(wanted)) = (retiring, &mut drawn, &wanted) {
-                retired(sample.retire((block, drawn), &batch, wanted, &filter)?)?;
+                send(sample.retire((block, drawn), &batch, wanted, filter)?, retired)?;
             }
-            sink(filter.apply(batch, wanted)?)?;
-        }
-        Ok(batches.skipped_records())
+            send(filter.apply(batch, wanted)?, sink)
+        })
     }
 
     /// Whether all that a chunk observes is the moments of its retired rows, so that it can be read by
@@ -140,18 +136,14 @@ impl ScanReader {
     /// them a second pass through the filter and the operators.
     pub(crate) fn read_marking_retired(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
         let Some(sample) = self.sample.as_ref().filter(|_| !self.is_ruled_out(block)) else { return Ok(0) };
-        let filter = self.scan_filter.for_block(block);
-        let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
         let (mut unsampled, mut drawn) = (sample.unsampled_rows(block)?, sample.drawn_rows(block)?);
-        while let Some(batch) = batches.next_packed() {
-            let batch = batch?;
+        self.scan_filter.read(block, |batch, filter| {
             let is_unsampled = unsampled.next_rows(batch.num_rows())?;
             let is_drawn = drawn.next_rows(&is_unsampled);
             // The sample's extreme rows are neither.
             let wanted = BooleanArray::from(is_unsampled.values() | is_drawn.values());
-            sink(filter.apply_carrying(batch, vec![Arc::new(is_drawn)], Some(wanted))?)?;
-        }
-        Ok(batches.skipped_records())
+            send(filter.apply_carrying(batch, vec![Arc::new(is_drawn)], Some(wanted))?, sink)
+        })
     }
 
     /// What a block adds to a cut's coverage.

@@ -6,7 +6,7 @@ use firstlight_model::BlockId;
 use firstlight_storage::tables::Table;
 
 use super::key_filter::KeyFilter;
-use super::scan_filter::ScanFilter;
+use super::scan_filter::{ScanFilter, send};
 use super::{ScanPath, Sink, work};
 use crate::error::Result;
 
@@ -40,8 +40,6 @@ impl BlockScan {
             let batches = self.table.read(block, &self.filter.full.columns)?.batches;
             return batches.into_iter().try_for_each(|batch| sink(self.filter.full.apply(batch, None)?));
         }
-        let filter = self.filter.for_block(block);
-        let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
-        std::iter::from_fn(|| batches.next_packed()).try_for_each(|batch| sink(filter.apply(batch?, None)?))
+        self.filter.read(block, |batch, filter| send(filter.apply(batch, None)?, sink)).map(drop)
     }
 }

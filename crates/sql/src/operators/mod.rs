@@ -17,6 +17,7 @@ mod choice;
 mod combinations;
 mod delegate;
 mod embedded;
+mod empty_blocks;
 mod exact_window;
 mod expression;
 mod grouping;

@@ -15,13 +15,15 @@ use arrow::array::{ArrayRef, BooleanArray, NullArray};
 use arrow::buffer::BooleanBuffer;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use firstlight_compute::budget;
 use firstlight_model::BlockId;
 use firstlight_storage::tables::{Format, ScanBatch, ScanColumn, Selection, Table};
 
+use super::empty_blocks::EmptyBlocks;
 use super::key_filter::KeyFilter;
 use super::scan_condition::{Condition, on_dates};
 use crate::error::Result;
-use crate::operators::{BoundsProof, Operator, RowBatch, ScanPath, is_comparison};
+use crate::operators::{BoundsProof, Operator, RowBatch, ScanPath, Sink, is_comparison};
 
 pub(crate) struct ScanFilter {
     /// The filter with all its conditions, which is correct for any block.
@@ -31,6 +33,7 @@ pub(crate) struct ScanFilter {
     table: Arc<Table>,
     /// The table's column behind each of the scan's.
     table_columns: Vec<usize>,
+    empty_blocks: EmptyBlocks,
 }
 
 /// Which columns to decode from a block, and which of its rows to keep.
@@ -78,6 +81,7 @@ impl ScanFilter {
             proofs: comparisons.iter().map(|condition| BoundsProof::of(path, condition)).collect(),
             table: path.table.clone(),
             table_columns: path.columns.clone(),
+            empty_blocks: EmptyBlocks::default(),
         })
     }
 
@@ -98,6 +102,60 @@ impl ScanFilter {
         let mut filter = self.full.clone();
         filter.comparisons.retain(|_| is_proven.next() == Some(false));
         filter.with_columns_from(&self.table_columns)
+    }
+
+    /// The table's columns that are worth fetching ahead of a [read](ScanFilter::read) of `block`.
+    pub(crate) fn columns_to_fetch(&self, block: BlockId) -> Vec<usize> {
+        let filter = self.for_block(block);
+        let conditions = self.empty_blocks.are_nearly_all().then(|| self.conditions_alone(&filter)).flatten();
+        conditions.unwrap_or(filter).columns
+    }
+
+    /// Gives `each` the batches of `block`, and the filter for it to apply. `each` says whether any row passed. A block in
+    /// which none would pass may be left out. Returns how many malformed records were skipped.
+    pub(crate) fn read(
+        &self,
+        block: BlockId,
+        mut each: impl FnMut(ScanBatch, &BlockFilter) -> Result<bool>,
+    ) -> Result<u64> {
+        let filter = self.for_block(block);
+        if self.empty_blocks.are_most() && self.finds_no_rows(block, &filter)? {
+            self.empty_blocks.note(true);
+            return Ok(budget::check().map(|()| 0)?);
+        }
+        let (mut batches, mut has_rows) = (self.table.dictionary_batches(block, &filter.columns)?, false);
+        let packed = std::iter::from_fn(|| batches.next_packed());
+        #[cfg(test)]
+        let packed = packed.flat_map(crate::tests::reruns::rebatched);
+        for batch in packed {
+            has_rows |= each(batch?, &filter)?;
+        }
+        self.empty_blocks.note(!has_rows);
+        Ok(batches.skipped_records())
+    }
+
+    /// Reads only the columns of the conditions, if that could spare others, and says whether no row meets them.
+    fn finds_no_rows(&self, block: BlockId, filter: &BlockFilter) -> Result<bool> {
+        let conditions = self.conditions_alone(filter).filter(|_| self.table.misses_memory(block, &filter.columns));
+        let Some(conditions) = conditions else { return Ok(false) };
+        let mut batches = self.table.dictionary_batches(block, &conditions.columns)?;
+        let mut is_empty = true;
+        while is_empty && let Some(batch) = batches.next_packed() {
+            // The row on which a condition fails may be one that the caller leaves out.
+            is_empty = conditions.apply(batch?, None).is_ok_and(|rows| rows.count == 0);
+        }
+        Ok(is_empty)
+    }
+
+    /// A filter that passes the same rows with no columns, if it reads fewer. Every field of a text file must be parsed.
+    fn conditions_alone(&self, filter: &BlockFilter) -> Option<BlockFilter> {
+        let live = vec![false; filter.live.len()];
+        let mut live_for_rest = live.clone();
+        filter.rest.iter().for_each(|rest| rest.expression.mark_inputs(&mut live_for_rest));
+        filter.key_filters.iter().for_each(|keys| live_for_rest[keys.column] = true);
+        let alone = BlockFilter { live, live_for_rest, ..filter.clone() }.with_columns_from(&self.table_columns);
+        (self.table.format() == Format::Parquet && (1..filter.columns.len()).contains(&alone.columns.len()))
+            .then_some(alone)
     }
 }
 
@@ -219,6 +277,18 @@ impl Candidates {
         }
         Ok(rows)
     }
+}
+
+/// Sends `rows` to `sink`, and says whether there were any. No sink sees an empty batch, so none can tell whether a block
+/// was left out.
+pub(crate) fn send(rows: RowBatch, sink: Sink<'_>) -> Result<bool> {
+    let has_rows = rows.count > 0;
+    if has_rows {
+        sink(rows)?
+    } else {
+        budget::check()?
+    }
+    Ok(has_rows)
 }
 
 fn conditions_of(path: &ScanPath) -> Vec<&Expr> {
