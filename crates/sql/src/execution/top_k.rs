@@ -145,16 +145,23 @@ pub(crate) struct TopKBuffer<'a> {
 
 impl TopKBuffer<'_> {
     /// Adds rows. `enrich` runs only on the batch's own top k, to attach columns that are too costly to give to all.
-    pub(crate) fn offer(&mut self, rows: RowBatch, enrich: impl FnOnce(RowBatch) -> Result<RowBatch>) -> Result<()> {
+    pub(crate) fn offer(
+        &mut self,
+        mut rows: RowBatch,
+        enrich: impl FnOnce(RowBatch) -> Result<RowBatch>,
+    ) -> Result<()> {
         self.offered += rows.count;
-        let mut rows = rows.decoded()?;
+        if self.bound.is_none() && self.top_ranks.is_none() {
+            self.bound = self.order.rough_bound(&rows, self.length)?;
+        }
+        // Only the rows that the first key leaves are decoded.
         if let Some(bound) = &self.bound {
             rows = self.order.not_after(rows, bound)?;
             if rows.count == 0 {
                 return Ok(());
             }
         }
-        let rows = enrich(self.best_of(rows)?)?;
+        let rows = enrich(self.best_of(rows.decoded()?)?)?;
         self.held_bytes += rows.bytes();
         self.held.push(rows);
         if self.held_rows() / 2 > if self.top_ranks.is_some() { self.held[0].count } else { self.length } {

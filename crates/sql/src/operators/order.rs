@@ -2,12 +2,17 @@
 //!
 //! Invariant: sorting is stable, so ties never leave the order to chance.
 
-use arrow::array::{Array, Scalar, UInt32Array};
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, Scalar, UInt32Array};
 use arrow::compute::kernels::cmp::{gt, lt};
 use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions};
+use arrow::datatypes::{DataType, UInt16Type};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
 
+use super::batch::decode;
+use super::of_one_column::expand_dictionary;
 use super::sorting::{Sorting, checking};
 use super::{Expression, RowBatch};
 use crate::error::{Error, Result};
@@ -52,22 +57,43 @@ impl Order {
         Ok([keys, bits].concat())
     }
 
-    /// Drops those of `rows` that their first key alone puts after the one row of `bound`, if that key is a number.
+    /// Drops those of `rows` that their first key alone puts after the one row of `bound`, if that key is a number, a time or
+    /// text. `rows` need not be decoded.
     pub(crate) fn not_after(&self, rows: RowBatch, bound: &RowBatch) -> Result<RowBatch> {
         let Some((key, options)) = self.0.first() else { return Ok(rows) };
         let bound = comparable(key.evaluate(bound)?);
-        if !bound.data_type().is_numeric() {
+        let of_type = bound.data_type();
+        if !(of_type.is_numeric() || matches!(of_type, DataType::Timestamp(..) | DataType::Date32 | DataType::Utf8)) {
             return Ok(rows);
         }
         let compare = if options.descending { lt } else { gt };
         let drops_nulls = !options.nulls_first && bound.null_count() == 0;
-        let (is_after, nulls) = compare(&comparable(key.evaluate(&rows)?), &Scalar::new(bound))?.into_parts();
+        let (values, bound) = (key.evaluate(&rows)?, Scalar::new(bound));
+        let is_after = match values.as_dictionary_opt::<UInt16Type>() {
+            Some(coded) => {
+                let of_entries = compare(&comparable(decode(coded.values())?), &bound)?;
+                expand_dictionary(&coded.with_values(Arc::new(of_entries)))?.as_boolean().clone()
+            }
+            None => compare(&comparable(decode(&values)?), &bound)?,
+        };
+        let (is_after, nulls) = is_after.into_parts();
         let is_after = match nulls {
             Some(nulls) if drops_nulls => &is_after | &!nulls.inner(),
             Some(nulls) => &is_after & nulls.inner(),
             None => is_after,
         };
         Ok(rows.filter(&(!&is_after).into())?)
+    }
+
+    /// One of `rows` that few come before, but `most` at the least with itself. `None` if that would not be worth finding.
+    pub(crate) fn rough_bound(&self, rows: &RowBatch, most: usize) -> Result<Option<RowBatch>> {
+        const STEP_MIN: usize = 8;
+        // With this step, about as many rows are sampled as then come before the bound.
+        let Some(step) = rows.count.checked_div(most).map(usize::isqrt).filter(|&step| step >= STEP_MIN) else {
+            return Ok(None);
+        };
+        let sample = rows.take(&UInt32Array::from_iter_values((0..rows.count as u32).step_by(step)))?;
+        Ok(Some(self.first(&sample.decoded()?, most)?.slice(most - 1, 1)))
     }
 
     /// The first `most` of `rows`, in order.
