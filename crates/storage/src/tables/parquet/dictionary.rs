@@ -1,26 +1,28 @@
 //! Reads a dictionary-encoded column without expanding it: a dictionary, and a 16-bit code for each row. For most
 //! columns that is a quarter of the bytes, and an expression over the column can be evaluated once for each entry.
 //!
-//! Invariant: a column read here has exactly the values that the `parquet` crate would give. That crate still locates,
-//! checks and decompresses the pages, and reads every column that this module declines.
+//! Invariant: a column read here has exactly the values that the `parquet` crate would give. That crate still locates
+//! and checks the pages, and reads every column that this module declines.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, AsArray, BinaryBuilder, BooleanBufferBuilder, Decimal128Array, StringArray, UInt16Array,
+    ArrayData, ArrayRef, AsArray, BinaryBuilder, BooleanBufferBuilder, Decimal128Array, PrimitiveArray, StringArray,
     make_array,
 };
 use arrow::buffer::{Buffer, NullBuffer};
-use arrow::datatypes::{DataType, Int32Type, Int64Type};
-use parquet::basic::{Compression, Encoding, Type};
-use parquet::column::page::{Page, PageReader};
+use arrow::compute::take;
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Int32Type, Int64Type, UInt16Type, UInt32Type};
+use bytes::Bytes;
+use parquet::basic::{Encoding, Type};
+use parquet::column::page::Page;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::page_index::offset_index::PageLocation;
-use parquet::file::serialized_reader::SerializedPageReader;
 
-use super::rle::{self, corrupt};
+use super::pages::Pages;
+use super::rle::{self, Code, corrupt};
 use crate::simd;
 use crate::tables::files::OpenFile;
 use crate::tables::packed::{dictionary_of, expand};
@@ -42,58 +44,51 @@ pub(super) fn read(
     data_type: &DataType,
     rows: Range<usize>,
 ) -> Result<Option<ArrayRef>> {
-    if !is_all_dictionary(chunk) || !is_stored_plainly(data_type, chunk.column_type()) || has_many_entries(file, chunk)?
-    {
+    if !is_all_dictionary(chunk) || !is_stored_plainly(data_type, chunk.column_type()) {
         return Ok(None);
     }
-    let group_rows = usize::try_from(chunk.num_values())?;
-    let mut pages = SerializedPageReader::new(Arc::new(file.clone()), chunk, group_rows, page_locations)?;
-    let entries = match pages.get_next_page()? {
-        Some(Page::DictionaryPage { buf, num_values: count @ 1..=0xffff, .. }) => {
-            entries(&buf, count as usize, chunk.column_type(), data_type)?
+    let mut pages = Pages::open(file, chunk, page_locations)?;
+    // Only numbers are worth expanding here, and the `parquet` crate will decompress any other large dictionary itself.
+    let entries_max = if data_type.is_primitive() { 1 << rle::WIDTH_MAX } else { usize::from(u16::MAX) };
+    let Some((bytes, count)) = pages.dictionary(1..=entries_max)? else { return Ok(None) };
+    let entries = entries(bytes, count, chunk.column_type(), data_type)?;
+    if count > usize::from(u16::MAX) {
+        let Some(codes) = read_codes::<UInt32Type>(pages, chunk, rows, rle::WIDTH_MAX)? else { return Ok(None) };
+        if simd::bounds(codes.values()).is_some_and(|(_, greatest)| greatest as usize >= count) {
+            return Err(corrupt("has a code that its dictionary lacks"));
         }
-        _ => return Ok(None),
-    };
-
-    // Skip the pages that end before the block starts, without decompressing them.
-    let mut first_row = 0;
-    while first_row < rows.start
-        && let Some(page_rows) = pages.peek_next_page()?.and_then(|page| page.num_levels.or(page.num_rows))
-        && first_row + page_rows <= rows.start
-    {
-        pages.skip_next_page()?;
-        first_row += page_rows;
+        return Ok(Some(take(&entries, &codes, None)?));
     }
-    let mut column = Codes { codes: Vec::with_capacity(rows.len() + 8), valid: BooleanBufferBuilder::new(rows.len()) };
-    while first_row + column.codes.len() < rows.end {
-        let page = pages.get_next_page()?.ok_or_else(|| corrupt("is missing"))?;
-        let page_end = first_row + column.codes.len() + page.num_values() as usize;
-        if page_end > group_rows {
-            return Err(corrupt("has more rows than its group"));
-        }
-        let Some((levels, codes)) = parts_of(&page, chunk.column_descr().max_def_level() > 0)? else { return Ok(None) };
-        column.append(levels, codes, page.num_values() as usize - page_end.saturating_sub(rows.end))?;
-    }
-    let codes = column.without_first(rows.start - first_row);
+    let Some(codes) = read_codes::<UInt16Type>(pages, chunk, rows.clone(), 16)? else { return Ok(None) };
     let dictionary = dictionary_of(codes, entries)?;
-    let entries = dictionary.values();
-    if data_type.is_primitive() && entries.len() > KEPT_ENTRIES_MIN.max(rows.len() / ROWS_PER_ENTRY_MIN) {
+    if data_type.is_primitive() && count > KEPT_ENTRIES_MIN.max(rows.len() / ROWS_PER_ENTRY_MIN) {
         return Ok(Some(expand(&dictionary)?));
     }
     Ok(Some(Arc::new(dictionary)))
 }
 
-/// Whether the dictionary is too large for 16-bit codes. Its page is read as if it were not compressed, since only the
-/// header is wanted: the `parquet` crate will decompress a large one itself.
-fn has_many_entries(file: &OpenFile, chunk: &ColumnChunkMetaData) -> Result<bool> {
-    // So many entries take four bytes each, and their codes two more.
-    if chunk.uncompressed_size() < 6 << 16 {
-        return Ok(false);
+/// Reads the data pages. `None` if one has another encoding, or codes of over `width_max` bits.
+fn read_codes<T: ArrowPrimitiveType<Native: Code>>(
+    mut pages: Pages,
+    chunk: &ColumnChunkMetaData,
+    rows: Range<usize>,
+    width_max: u8,
+) -> Result<Option<PrimitiveArray<T>>> {
+    let first_row = pages.skip_to(rows.start)?;
+    let mut column = Codes { codes: Vec::with_capacity(rows.len() + 8), valid: BooleanBufferBuilder::new(rows.len()) };
+    while first_row + column.codes.len() < rows.end {
+        let page = pages.next()?.ok_or_else(|| corrupt("is missing"))?;
+        let page_end = first_row + column.codes.len() + page.num_values() as usize;
+        if page_end > usize::try_from(chunk.num_values())? {
+            return Err(corrupt("has more rows than its group"));
+        }
+        let parts = parts_of(&page, chunk.column_descr().max_def_level() > 0)?;
+        let Some((levels, codes)) = parts.filter(|(_, codes)| codes.first().is_none_or(|&it| it <= width_max)) else {
+            return Ok(None);
+        };
+        column.append(levels, codes, page.num_values() as usize - page_end.saturating_sub(rows.end))?;
     }
-    let as_stored = chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
-    let mut pages =
-        SerializedPageReader::new(Arc::new(file.clone()), &as_stored, usize::try_from(chunk.num_values())?, None)?;
-    Ok(matches!(pages.get_next_page()?, Some(Page::DictionaryPage { num_values: 0x10000.., .. })))
+    Ok(Some(column.without_first(rows.start - first_row)))
 }
 
 /// Whether every data page is dictionary-encoded. Writers fall back to plain pages when a dictionary grows too large.
@@ -123,9 +118,13 @@ fn is_stored_plainly(data_type: &DataType, stored: Type) -> bool {
 }
 
 /// Decodes the `count` entries of a dictionary page.
-fn entries(mut bytes: &[u8], count: usize, stored: Type, data_type: &DataType) -> Result<ArrayRef> {
+fn entries(page: Bytes, count: usize, stored: Type, data_type: &DataType) -> Result<ArrayRef> {
+    let mut bytes = &page[..];
     let as_stored = |data_type: &DataType| {
-        let data = ArrayData::builder(data_type.clone()).len(count).add_buffer(Buffer::from_slice_ref(bytes));
+        // A large dictionary is dropped once it is expanded, so it may keep the buffer that its page is in.
+        let buffer =
+            if count > usize::from(u16::MAX) { page.clone().into() } else { Buffer::from_slice_ref(&page[..]) };
+        let data = ArrayData::builder(data_type.clone()).len(count).add_buffer(buffer).align_buffers(true);
         data.build().map(make_array).map_err(ParquetError::from)
     };
     let decimals: Decimal128Array = match (data_type, stored) {
@@ -154,7 +153,7 @@ fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
 /// A data page's encoded definition levels, if the column is nullable, and its encoded dictionary codes.
 type Parts<'a> = (Option<&'a [u8]>, &'a [u8]);
 
-/// Splits a data page into its parts. `None` if it has another encoding, or codes of over 16 bits.
+/// Splits a data page into its parts. `None` if it has another encoding.
 fn parts_of(page: &Page, is_nullable: bool) -> Result<Option<Parts<'_>>> {
     let mut bytes = &page.buffer()[..];
     let levels = match *page {
@@ -166,18 +165,18 @@ fn parts_of(page: &Page, is_nullable: bool) -> Result<Option<Parts<'_>>> {
         }
         _ => return Ok(None),
     };
-    Ok(bytes.first().is_none_or(|&width| width <= 16).then_some((levels.filter(|_| is_nullable), bytes)))
+    Ok(Some((levels.filter(|_| is_nullable), bytes)))
 }
 
 /// The dictionary codes decoded so far.
-struct Codes {
+struct Codes<C> {
     /// One code for each row. A NULL has zero.
-    codes: Vec<u16>,
+    codes: Vec<C>,
     /// Which rows are not NULL.
     valid: BooleanBufferBuilder,
 }
 
-impl Codes {
+impl<C: Code> Codes<C> {
     /// Appends the first `rows` rows of a page.
     fn append(&mut self, levels: Option<&[u8]>, codes: &[u8], rows: usize) -> Result<()> {
         let (first_row, mut valid) = (self.codes.len(), BooleanBufferBuilder::new(rows));
@@ -189,18 +188,18 @@ impl Codes {
         rle::decode(codes, width, valid.count_set_bits(), &mut self.codes)?;
         // Parquet stores no code for a NULL.
         if self.codes.len() < first_row + rows {
-            self.codes.resize(first_row + rows, 0);
-            simd::spread(&mut self.codes[first_row..], &valid);
+            self.codes.resize(first_row + rows, C::default());
+            C::spread(&mut self.codes[first_row..], &valid);
         }
         self.valid.append_buffer(&valid);
         Ok(())
     }
 
     /// Builds the keys, dropping the first `rows`, which shared a page with the block but precede it.
-    fn without_first(mut self, rows: usize) -> UInt16Array {
+    fn without_first<T: ArrowPrimitiveType<Native = C>>(mut self, rows: usize) -> PrimitiveArray<T> {
         self.codes.drain(..rows);
         let nulls =
             Some(NullBuffer::new(self.valid.finish().slice(rows, self.codes.len()))).filter(|it| it.null_count() > 0);
-        UInt16Array::new(self.codes.into(), nulls)
+        PrimitiveArray::new(self.codes.into(), nulls)
     }
 }

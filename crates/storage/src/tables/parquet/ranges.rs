@@ -22,6 +22,16 @@ pub fn ranges(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Vec<
     ranges_in(file, &footer, block, fields)
 }
 
+/// Those of one column's [`ranges`] that serve no other block.
+pub fn own_ranges(file: &OpenFile, block: Block, field: &FieldRef) -> Result<Vec<Range<u64>>, Failure> {
+    let mut ranges = ranges(file, block, std::slice::from_ref(field))?;
+    if is_part_of_a_group(file, &guarded(file, || footer::for_decoding(file, false))?, block)? {
+        // The first range is the dictionary or, with no page index, the whole chunk.
+        ranges = ranges.into_iter().skip(1).take(usize::from(!field.data_type().is_nested())).collect();
+    }
+    Ok(ranges)
+}
+
 /// Like [`ranges`], without blocking.
 pub async fn ranges_to_prefetch(
     file: &OpenFile,

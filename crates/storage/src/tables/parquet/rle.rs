@@ -4,6 +4,8 @@
 //! crate's decoder is private, and expands every code to its value.
 
 use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::ArrowNativeType;
 use parquet::errors::ParquetError;
 
 use crate::simd;
@@ -11,13 +13,27 @@ use crate::simd;
 /// A packed group is loaded as one integer of this size, whatever its width.
 const WINDOW_BYTES: usize = 16;
 
+/// An integer that dictionary codes are decoded to.
+pub(super) trait Code: ArrowNativeType {
+    /// The function that unpacks groups of this width, unless that is too great.
+    fn unpacker(width: u8) -> Option<Unpacker<Self>>;
+
+    /// Moves the first of `codes` to the rows that are `valid`, and gives the others zero.
+    fn spread(codes: &mut [Self], valid: &BooleanBuffer);
+}
+
 /// Decodes the first `count` numbers in `bytes`, and appends them to `numbers`.
-pub(super) fn decode(mut bytes: &[u8], width: u8, count: usize, numbers: &mut Vec<u16>) -> Result<(), ParquetError> {
-    let unpack = UNPACKERS.get(usize::from(width)).ok_or_else(|| corrupt("has codes of over 16 bits"))?;
+pub(super) fn decode<C: Code>(
+    mut bytes: &[u8],
+    width: u8,
+    count: usize,
+    numbers: &mut Vec<C>,
+) -> Result<(), ParquetError> {
+    let unpack = C::unpacker(width).ok_or_else(|| corrupt("has codes of too many bits"))?;
     let (width, end) = (usize::from(width), numbers.len() + count);
     let mut filled = numbers.len();
     // The last group may run past the end.
-    numbers.resize(end + 8, 0);
+    numbers.resize(end + 8, C::default());
     while filled < end {
         let header = varint(&mut bytes).ok_or_else(|| corrupt("ends too soon"))?;
         let (is_packed, length) = (header & 1 == 1, header >> 1);
@@ -33,7 +49,8 @@ pub(super) fn decode(mut bytes: &[u8], width: u8, count: usize, numbers: &mut Ve
         } else {
             let number = bytes.split_off(..width.div_ceil(8)).ok_or_else(|| corrupt("ends too soon"))?;
             let length = length.min(end - filled);
-            numbers[filled..][..length].fill(number.iter().rfold(0, |high, &byte| high << 8 | u16::from(byte)));
+            numbers[filled..][..length]
+                .fill(C::usize_as(number.iter().rfold(0, |high, &byte| high << 8 | usize::from(byte))));
             filled += length;
         }
     }
@@ -71,15 +88,48 @@ fn varint(bytes: &mut &[u8]) -> Option<usize> {
     Some(bytes.split_off(..length)?.iter().rfold(0, |high, &byte| high << 7 | usize::from(byte & 0x7f)))
 }
 
-type Unpacker = fn(&[u8], &mut [[u16; 8]]);
+type Unpacker<C> = fn(&[u8], &mut [[C; 8]]);
 
 /// One function for each width. With the width a constant, unpacking a group is a few shifts and no branch.
-const UNPACKERS: [Unpacker; 17] = {
-    macro_rules! of_widths {
-        ($($width:literal)*) => { [$(unpack::<$width>),*] };
+macro_rules! impl_code {
+    ($code:ty, $unpack:ident, $spread:path, $($width:literal)*) => {
+        impl Code for $code {
+            fn unpacker(width: u8) -> Option<Unpacker<$code>> {
+                match width {
+                    $($width => Some($unpack::<$width>),)*
+                    _ => None,
+                }
+            }
+
+            fn spread(codes: &mut [$code], valid: &BooleanBuffer) {
+                $spread(codes, valid);
+            }
+        }
+    };
+}
+
+impl_code!(u16, unpack, simd::spread, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+impl_code!(u32, unpack_wide, spread_wide, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24);
+
+/// The widest codes that are decoded here.
+pub(super) const WIDTH_MAX: u8 = 24;
+
+fn spread_wide(codes: &mut [u32], valid: &BooleanBuffer) {
+    let dense = codes[..valid.count_set_bits()].to_vec();
+    codes.fill(0);
+    valid.set_indices().zip(dense).for_each(|(row, code)| codes[row] = code);
+}
+
+fn unpack_wide<const WIDTH: usize>(bytes: &[u8], groups: &mut [[u32; 8]]) {
+    for (place, group) in groups.iter_mut().enumerate() {
+        let rest = bytes.get(place * WIDTH..).unwrap_or_default();
+        let window: [u8; 2 * WINDOW_BYTES] = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
+        for (n, code) in group.iter_mut().enumerate() {
+            let word = u32::from_le_bytes(*window[n * WIDTH / 8..].first_chunk().expect("a group fits its window"));
+            *code = word >> (n * WIDTH % 8) & mask(WIDTH) as u32;
+        }
     }
-    of_widths!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16)
-};
+}
 
 fn unpack<const WIDTH: usize>(bytes: &[u8], groups: &mut [[u16; 8]]) {
     let done = simd::unpack_groups::<WIDTH>(bytes, groups);
@@ -100,7 +150,7 @@ const fn mask(width: usize) -> u64 {
 }
 
 #[cold]
-fn padded(rest: &[u8]) -> [u8; WINDOW_BYTES] {
+fn padded<const BYTES: usize>(rest: &[u8]) -> [u8; BYTES] {
     std::array::from_fn(|place| rest.get(place).copied().unwrap_or(0))
 }
 
