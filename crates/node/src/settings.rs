@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use firstlight_compute::runs::Limits;
 use firstlight_protocol::Timeouts;
+use firstlight_storage::objects::CacheSize;
 use firstlight_storage::tables::DecodedColumns;
 
 /// How to run one node.
@@ -130,8 +131,9 @@ pub struct Settings {
     pub kept_records: ByteSize,
 
     /// How much of this node's folder may hold packed columns, and copies of what it has read from S3 or HDFS.
-    #[arg(long, default_value_t = DEFAULT_CACHE)]
-    pub cache: ByteSize,
+    /// [default: three quarters of the disk's room beyond --disk, and at least 32GiB]
+    #[arg(long)]
+    pub cache: Option<ByteSize>,
 
     /// Multiplies every timeout after which a node is taken to be dead or slow. Give every node the same.
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = timeout_scale)]
@@ -147,7 +149,7 @@ const DEFAULT_DISK: ByteSize = ByteSize::gib(64);
 const DEFAULT_KEPT_ANSWERS: ByteSize = ByteSize::gib(256);
 const DEFAULT_KEPT_ANSWERS_MIN: ByteSize = ByteSize::mib(32);
 const DEFAULT_KEPT_RECORDS: ByteSize = ByteSize::gib(4);
-const DEFAULT_CACHE: ByteSize = ByteSize::gib(32);
+const DEFAULT_CACHE_MIN: ByteSize = ByteSize::gib(32);
 
 /// What the process needs before it holds any state: 70 MiB of its own code, tables' indexes and network buffers.
 const BASE_BYTES: u64 = 88 << 20;
@@ -207,7 +209,7 @@ impl Settings {
             kept_answers: None,
             saved_tables: None,
             kept_records: DEFAULT_KEPT_RECORDS,
-            cache: DEFAULT_CACHE,
+            cache: None,
             timeout_scale: 1.0,
         }
     }
@@ -254,6 +256,15 @@ impl Settings {
     /// An empty cache of columns. It gives way before the heap is so large that the allocator stops keeping freed memory.
     pub(crate) fn column_cache(&self) -> DecodedColumns {
         DecodedColumns::new(self.decoded_bytes()).within_heap_of(self.memory.as_u64() / 3 * 2)
+    }
+
+    /// How much of the disk the cache may take, and how much memory in its place.
+    pub(crate) fn cache_size(&self) -> CacheSize {
+        CacheSize {
+            disk_bytes: self.cache.unwrap_or(DEFAULT_CACHE_MIN).as_u64(),
+            spared_bytes: self.cache.is_none().then_some(self.disk.as_u64()),
+            memory_bytes: self.memory.as_u64() / 16,
+        }
     }
 
     /// How much of the memory may hold pages that shared scans have mapped ahead of their jobs.

@@ -134,7 +134,7 @@ impl Node {
         let logs = settings.cluster_dir.iter().map(|dir| dir.join("log"));
         let own_folders = logs.chain(["spills", "cache"].map(|name| settings.dir.join(name)));
         let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?.reserving(own_folders);
-        let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
+        let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache_size());
         let budget = Budget::new(settings.memory.as_u64());
         objects::set_wait_check(budget::check_while_waiting);
         let lifecycle = Lifecycle::on_current_runtime();

@@ -27,7 +27,8 @@ use futures::{StreamExt, TryFutureExt, stream};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt};
 
-pub use self::cache::DiskCache;
+pub(crate) use self::cache::RangeKey;
+pub use self::cache::{CacheSize, DiskCache};
 use self::clients::StoreClient;
 pub use self::clients::{gate_statistics, is_backed_up, probe, unanswering_stores};
 pub(crate) use self::name_node::Stamp;

@@ -255,7 +255,7 @@ impl ObjectVersion {
         Failure::source_changed(&self.address)
     }
 
-    fn key_of(&self, range: &Range<u64>) -> RangeKey {
+    pub fn key_of(&self, range: &Range<u64>) -> RangeKey {
         xxh3_128([self.key, range.start.into(), range.end.into()].map(u128::to_le_bytes).as_flattened())
     }
 }

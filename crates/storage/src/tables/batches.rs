@@ -13,6 +13,7 @@ use super::conversion::{cast_strictly, check_integers_kept};
 use super::decoded::{BlockKind, ColumnKey, DecodedColumns, Lookup};
 use super::decoder::{BATCH_ROWS, Decoder};
 use super::files::OpenFile;
+use super::index::Block;
 use super::packed::{dictionary_of, expand};
 use super::scan_batch::{ScanBatch, ScanColumn};
 use super::{Format, Table, fetching, parquet, partitions, seal, text};
@@ -35,6 +36,7 @@ pub(super) enum Form {
 /// did not change during the read.
 pub struct BlockBatches {
     file: OpenFile,
+    block: Block,
     decoder: Box<dyn Decoder>,
     columns: Vec<(FieldRef, ColumnSource)>,
     /// The cache of decoded columns, and the columns to insert into it once the read has succeeded.
@@ -52,6 +54,8 @@ pub struct BlockBatches {
 struct CacheFill {
     key: ColumnKey,
     kind: BlockKind,
+    /// Whether it is for the memory too, and not only for the disk.
+    is_admitted: bool,
     /// The column's position among the requested ones.
     place: usize,
     /// The batches decoded so far. Empty if the column was read in one piece.
@@ -104,12 +108,16 @@ impl BlockBatches {
             if let Some((decoded, name)) = cache.filter(|_| !is_in_folder(field)) {
                 let key = (name, table.caches.column_digests[column]);
                 let found = match table.caches.is_read_once {
-                    true => decoded.peek(key),
+                    true => decoded.peek(key, field.data_type()),
                     false => decoded.look_up(key, kind, field.data_type()),
                 };
+                let is_for_disk =
+                    table.caches.disk.is_some() && !table.caches.is_read_once && decoded.packs_on_first_read(kind);
+                let fill = |is_admitted| CacheFill { key, kind, is_admitted, place, batches: Vec::new() };
                 match found {
                     Lookup::Hit(held) => whole = Some(ScanColumn::Packed(held)),
-                    Lookup::Admitted => fills.push(CacheFill { key, kind, place, batches: Vec::new() }),
+                    Lookup::Admitted => fills.push(fill(true)),
+                    Lookup::NotAdmitted if is_for_disk => fills.push(fill(false)),
                     Lookup::NotAdmitted => {}
                 }
             }
@@ -142,9 +150,10 @@ impl BlockBatches {
                     batch_rows = rows_max;
                     fills.clear();
                 }
-                if cache.is_some_and(|(decoded, _)| !decoded.takes_wide_columns()) {
-                    fills.retain(|fill| is_narrow(&wanted[fill.place].0, wanted[fill.place].1.as_ref()));
-                }
+                let takes_wide = cache.is_some_and(|(decoded, _)| decoded.takes_wide_columns());
+                fills.retain(|fill| {
+                    takes_wide && fill.is_admitted || is_narrow(&wanted[fill.place].0, wanted[fill.place].1.as_ref())
+                });
                 parquet::open(&file, block, &lacking(&wanted), batch_rows)?
             }
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
@@ -177,6 +186,7 @@ impl BlockBatches {
         let is_declared = layout.definition.schema.is_some();
         Ok(BlockBatches {
             file,
+            block,
             decoder,
             columns,
             cache_fills,
@@ -242,14 +252,21 @@ impl BlockBatches {
     /// Inserts the collected columns into the cache of decoded columns.
     fn fill_cache(&mut self) {
         let Some((cache, fills)) = self.cache_fills.take() else { return };
-        for CacheFill { key, kind, place, batches } in fills {
+        for CacheFill { key, kind, is_admitted, place, batches } in fills {
             let whole = match &self.columns[place].1 {
                 ColumnSource::Whole(whole) => whole.unpack().ok(),
                 // A column that is too large for one array is not cached.
                 ColumnSource::Decoded(_) => concat(&Vec::from_iter(batches.iter().map(AsRef::as_ref))).ok(),
                 ColumnSource::Constant(_) => None,
             };
-            whole.into_iter().for_each(|whole| cache.insert(key, kind, &whole));
+            let Some(whole) = whole else { continue };
+            let ranges = self.file.remote().and_then(|remote| {
+                Some(remote.cache_keys(parquet::own_ranges(&self.file, self.block, &self.columns[place].0).ok()?))
+            });
+            match is_admitted {
+                true => cache.insert(key, kind, &whole, ranges.unwrap_or_default()),
+                false => cache.insert_on_disk(key, whole, ranges.unwrap_or_default()),
+            }
         }
     }
 

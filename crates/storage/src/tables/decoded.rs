@@ -9,7 +9,7 @@
 //! | Two protected tiers | samples' lowest levels, and their next few | on its first miss | others of the same tier |
 //! | The rest of the memory | all else, and what a full tier cannot | on its second, or its first among many jobs | any column; a shortage of memory |
 //! | [Shared reads](super::SharedRead) | the blocks that several jobs are now reading | on its first miss | nothing |
-//! | The node's disk | whatever was admitted | | its own bound |
+//! | The node's disk | whatever was admitted | also on its first miss, if it is from an object store | its own bound |
 //!
 //! Packing costs time and fresh memory, which a single scan would never earn back. `journal/151-the-packed-cache.md` and
 //! `journal/41-fresh-memory.md` have what else was tried.
@@ -26,9 +26,9 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::BlockName;
-use super::column_files::ColumnFiles;
+use super::column_files::{ColumnFiles, Offered};
 use super::packed::PackedColumn;
-use crate::objects::DiskCache;
+use crate::objects::{DiskCache, RangeKey};
 
 /// The approximate overhead of an entry, without its column.
 const ENTRY_BYTES: u64 = 128;
@@ -46,6 +46,10 @@ const TIER_ENDS: [Level; 2] = [5, 9];
 
 /// Each protected tier has one part in this many of the capacity.
 const TIER_SHARE: u64 = 8;
+
+/// The cache of a node with about three cores, whose columns one thread can pack and write as fast as they are decoded.
+const BYTES_PER_WRITER: u64 = 4 << 30;
+const WRITERS_MAX: u64 = 16;
 
 /// How many first misses are remembered, at the least.
 const MISSES_MIN: usize = 1 << 15;
@@ -121,8 +125,9 @@ impl DecodedColumns {
 
     /// Keeps columns on `disk` too, where they serve this `build` after a restart as well.
     pub fn backed_by(self, disk: Arc<DiskCache>, build: &'static str) -> DecodedColumns {
+        let writers = (self.capacity_bytes / BYTES_PER_WRITER).clamp(1, WRITERS_MAX) as usize;
         let has_room = disk.capacity_bytes() >= USUAL_COLUMN_BYTES;
-        DecodedColumns { files: has_room.then(|| ColumnFiles::start(disk, build)), ..self }
+        DecodedColumns { files: has_room.then(|| ColumnFiles::start(disk, build, writers)), ..self }
     }
 
     /// How much of a cache of this size is never given up for jobs' state.
@@ -176,9 +181,10 @@ impl DecodedColumns {
         }
     }
 
-    /// Like [`DecodedColumns::look_up`], but it changes nothing, and never asks for an insert.
-    pub(super) fn peek(&self, key: ColumnKey) -> Lookup {
-        self.unprotected.peek(&key).map_or(Lookup::NotAdmitted, Lookup::Hit)
+    /// Like [`DecodedColumns::look_up`], but it adds nothing to the memory, and never asks for an insert.
+    pub(super) fn peek(&self, key: ColumnKey, data_type: &DataType) -> Lookup {
+        let from_disk = || self.files.as_ref()?.read(key, data_type);
+        self.unprotected.peek(&key).or_else(from_disk).map_or(Lookup::NotAdmitted, Lookup::Hit)
     }
 
     /// Whether a lookup would now find the column.
@@ -227,10 +233,27 @@ impl DecodedColumns {
         self.capacity_bytes > 0
     }
 
-    pub(super) fn insert(&self, key: ColumnKey, kind: BlockKind, column: &ArrayRef) {
+    /// `ranges` are the cached bytes of an object store that the column was decoded from, if any.
+    pub(super) fn insert(&self, key: ColumnKey, kind: BlockKind, column: &ArrayRef, mut ranges: Vec<RangeKey>) {
         let column = Arc::new(PackedColumn::pack(column));
-        self.files_for(kind).into_iter().for_each(|files| files.offer(key, &column));
+        // Nodes fetch a sample's ranges once, before any query, and count on keeping them.
+        ranges.retain(|_| kind == BlockKind::Table);
+        if let Some(files) = self.files_for(kind) {
+            files.offer(key, Offered::Packed(column.clone()), ranges);
+        }
         self.hold(key, kind, column);
+    }
+
+    /// Whether a column of an object store that was not admitted should be [given to the disk](Self::insert_on_disk). A
+    /// node with no memory for columns has none for those that wait to be packed.
+    pub(super) fn packs_on_first_read(&self, kind: BlockKind) -> bool {
+        kind == BlockKind::Table && self.files.is_some() && self.capacity_bytes > 0
+    }
+
+    pub(super) fn insert_on_disk(&self, key: ColumnKey, column: ArrayRef, ranges: Vec<RangeKey>) {
+        if let Some(files) = &self.files {
+            files.offer(key, Offered::Decoded(column), ranges);
+        }
     }
 
     /// A mask or key bytes. Those are quick to work out again, so they are kept only in memory.
@@ -325,7 +348,7 @@ mod tests {
                 "hit"
             }
             Lookup::Admitted => {
-                cache.insert((BlockName(block), 0), kind, &column());
+                cache.insert((BlockName(block), 0), kind, &column(), Vec::new());
                 "admitted"
             }
             Lookup::NotAdmitted => "missed",

@@ -12,7 +12,7 @@ use firstlight_model::Failure;
 use parking_lot::Mutex;
 
 use super::file_list::whole_pages;
-use crate::objects::ObjectVersion;
+use crate::objects::{ObjectVersion, RangeKey};
 
 /// A tail of this size holds most Parquet footers, and all of a very small file.
 const TAIL_BYTES: u64 = 64 << 10;
@@ -64,6 +64,11 @@ impl RemoteFile {
         ranges.sort_unstable_by_key(|range| (range.start, range.end));
         ranges.dedup();
         ranges
+    }
+
+    /// The keys under which `ranges` are cached. That of the tail is left out, since it has the footer too.
+    pub fn cache_keys(&self, ranges: Vec<Range<u64>>) -> Vec<RangeKey> {
+        self.extents(ranges).iter().filter(|&extent| *extent != self.tail()).map(|it| self.version.key_of(it)).collect()
     }
 
     /// Fetches these ranges concurrently, and buffers them for the reads that follow.
