@@ -18,6 +18,7 @@ use super::integer_keys::KeySet;
 use super::join_index::{JoinIndex, any_null, first_matches, is_match};
 use super::key_filter::{KeyFilter, column_behind};
 use super::of_one_column::expand_dictionary;
+use super::range_index::{Inequalities, Partners, RangeIndex};
 use super::{Expression, RowBatch, Sink};
 use crate::error::{Error, Result};
 use crate::semantics::{CatalogTable, can_fail};
@@ -64,6 +65,7 @@ pub(super) struct BroadcastJoin {
     keys: Vec<Expression>,
     build: RowBatch,
     index: JoinIndex,
+    ranges: Option<RangeIndex>,
     key_filters: Vec<KeyFilter>,
     /// The join's non-equality condition, and the columns that it reads.
     residual: Option<(Expression, Columns)>,
@@ -128,12 +130,14 @@ impl BroadcastJoin {
         };
         let keys = keys_of(join, side).map(|key| Expression::compile(key, probe_schema)).collect::<Result<_, _>>()?;
         let residual = residual.transpose()?;
+        let ranges = Inequalities::of(join, 1 - side).map_or(Ok(None), |it| RangeIndex::new(it, &build, &index))?;
         Ok(BroadcastJoin {
             kind,
             probe_is_left,
             keys,
             build,
             index,
+            ranges,
             key_filters,
             residual,
             stops_at_a_match,
@@ -172,7 +176,7 @@ impl BroadcastJoin {
         if let Some(joined) = self.via_dictionary(&rows, &keys)? {
             return sink(joined);
         }
-        let matched = self.pair_up(&rows, &self.index.look_up(&keys, rows.count)?, sink)?;
+        let matched = self.pair_up(&rows, &Partners::new((&self.index, self.ranges.as_ref()), &rows, &keys)?, sink)?;
         if self.kind == JoinKind::Inner {
             return Ok(());
         }
@@ -232,14 +236,14 @@ impl BroadcastJoin {
     }
 
     /// Returns which probe rows have a match. For inner and outer joins, the matching pairs also go to `sink`.
-    fn pair_up(&self, rows: &RowBatch, buckets: &[u32], sink: Sink<'_>) -> Result<BooleanBuffer> {
+    fn pair_up(&self, rows: &RowBatch, partners: &Partners, sink: Sink<'_>) -> Result<BooleanBuffer> {
         if let Some(residual) = self.residual.as_ref().filter(|_| self.stops_at_a_match) {
-            return self.search(rows, buckets, residual);
+            return self.search(rows, partners, residual);
         }
         let yields_pairs = matches!(self.kind, JoinKind::Inner | JoinKind::Outer);
         let (mut matched, mut next) = (vec![false; if self.residual.is_some() { rows.count } else { 0 }], 0);
         while next < rows.count && (yields_pairs || self.residual.is_some()) {
-            let mut pairs = self.next_pairs(buckets, &mut next);
+            let mut pairs = self.next_pairs(partners, &mut next);
             if let Some((condition, read)) = &self.residual {
                 pairs.retain(&condition.passes(&self.gather(rows, &pairs, read)?)?);
                 pairs.probe.iter().for_each(|&row| matched[row as usize] = true);
@@ -250,7 +254,7 @@ impl BroadcastJoin {
         }
         Ok(match self.residual {
             Some(_) => matched.into(),
-            None => BooleanBuffer::collect_bool(buckets.len(), |row| is_match(buckets[row])),
+            None => BooleanBuffer::collect_bool(rows.count, |row| is_match(partners.buckets[row])),
         })
     }
 
@@ -258,30 +262,34 @@ impl BroadcastJoin {
     fn search(
         &self,
         rows: &RowBatch,
-        buckets: &[u32],
+        partners: &Partners,
         (condition, read): &(Expression, Columns),
     ) -> Result<BooleanBuffer> {
-        let partners_of = |row: u32| self.index.rows_in(buckets[row as usize]);
-        let ([mut open, _], mut matched, mut tried) = (first_matches(buckets), vec![false; rows.count], 0);
+        let ([mut open, _], mut matched, mut tried) = (first_matches(&partners.buckets), vec![false; rows.count], 0);
+        let mut buffer = Vec::new();
         while !open.is_empty() {
-            let step = PAIRS_IN_A_BATCH.min(tried + 1);
+            let (step, mut with_more) = (PAIRS_IN_A_BATCH.min(tried + 1), Vec::new());
             for some in open.chunks(PAIRS_IN_A_BATCH / step) {
                 let mut pairs = Pairs { probe: Vec::new(), build: Vec::new() };
                 for &row in some {
-                    pairs.build.extend(partners_of(row)[tried..].iter().take(step));
+                    let untried = &partners.some_of(row as usize, tried + step + 1, &mut buffer)[tried..];
+                    with_more.extend((untried.len() > step).then_some(row));
+                    pairs.build.extend(untried.iter().take(step));
                     pairs.probe.resize(pairs.build.len(), row);
                 }
                 let passed = condition.passes(&self.gather(rows, &pairs, read)?)?;
                 passed.set_indices().for_each(|pair| matched[pairs.probe[pair] as usize] = true);
             }
             tried += step;
-            open.retain(|&row| !matched[row as usize] && partners_of(row).len() > tried);
+            open = with_more;
+            open.retain(|&row| !matched[row as usize]);
         }
         Ok(matched.into())
     }
 
-    /// A batch of the pairs with equal keys, from probe row `next` on, which it advances.
-    fn next_pairs(&self, buckets: &[u32], next: &mut usize) -> Pairs {
+    /// A batch of the pairs that may match, from probe row `next` on, which it advances.
+    fn next_pairs(&self, partners: &Partners, next: &mut usize) -> Pairs {
+        let (buckets, mut buffer) = (&partners.buckets, Vec::new());
         if self.index.most_matches() <= 1 {
             *next = buckets.len();
             let [probe, build] = first_matches(buckets);
@@ -289,7 +297,7 @@ impl BroadcastJoin {
         }
         let mut pairs = Pairs { probe: Vec::with_capacity(buckets.len()), build: Vec::with_capacity(buckets.len()) };
         while *next < buckets.len() && pairs.probe.len() < PAIRS_IN_A_BATCH {
-            for &partner in self.index.rows_in(buckets[*next]) {
+            for &partner in partners.of(*next, &mut buffer) {
                 pairs.probe.push(*next as u32);
                 pairs.build.push(partner);
             }

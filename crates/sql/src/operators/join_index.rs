@@ -5,6 +5,7 @@
 //! nothing.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
@@ -140,8 +141,17 @@ impl JoinIndex {
 
     /// The first row of each bucket.
     pub(super) fn first_rows(&self) -> UInt32Array {
-        let buckets = 1..=self.starts.len().checked_sub(2).unwrap_or(self.members.len()) as u32;
-        UInt32Array::from_iter_values(buckets.filter_map(|bucket| self.rows_in(bucket).first().copied()))
+        UInt32Array::from_iter_values(self.spans().filter_map(|span| self.members[span].first().copied()))
+    }
+
+    /// The rows that have a bucket, one bucket after another.
+    pub(super) fn members(&self) -> &[u32] {
+        &self.members
+    }
+
+    /// Where each bucket is among the [members](JoinIndex::members).
+    pub(super) fn spans(&self) -> impl Iterator<Item = Range<usize>> {
+        (1..=self.starts.len().checked_sub(2).unwrap_or(self.members.len()) as u32).map(|bucket| self.span_of(bucket))
     }
 
     /// The most rows that any key has.
@@ -150,10 +160,14 @@ impl JoinIndex {
     }
 
     pub(super) fn rows_in(&self, bucket: u32) -> &[u32] {
+        &self.members[self.span_of(bucket)]
+    }
+
+    pub(super) fn span_of(&self, bucket: u32) -> Range<usize> {
         if self.starts.is_empty() {
-            return &self.members[bucket.saturating_sub(1) as usize..bucket as usize];
+            return bucket.saturating_sub(1) as usize..bucket as usize;
         }
-        &self.members[self.starts[bucket as usize] as usize..self.starts[bucket as usize + 1] as usize]
+        self.starts[bucket as usize] as usize..self.starts[bucket as usize + 1] as usize
     }
 }
 

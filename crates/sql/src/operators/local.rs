@@ -17,6 +17,7 @@ use super::cardinality::Cardinality;
 use super::in_memory::{rows_in, scan_of};
 use super::limits::MAX_BYTES;
 use super::order::is_in_hash_order;
+use super::range_index::Inequalities;
 use super::scan_filter::ScanFilter;
 use super::window::months;
 use super::{
@@ -106,14 +107,20 @@ fn morsels(plan: &LogicalPlan) -> Result<Morsels> {
 }
 
 /// `node` as a row-wise operator, if it is one. A join is probed by its larger side, where it can be by either. One with no
-/// keys is left to DataFusion, which sizes its batches of pairs by their bytes.
+/// keys is left to DataFusion, which sizes its batches of pairs by their bytes, unless it is a large one by ranges.
 pub(crate) fn pipelined(node: &LogicalPlan) -> Option<Operator> {
-    if matches!(node, LogicalPlan::Join(join) if join.on.is_empty()) {
+    if matches!(node, LogicalPlan::Join(join) if join.on.is_empty() && !is_large_and_by_ranges(join)) {
         return None;
     }
     let sides = (0..node.inputs().len().min(2)).map(|side| Operator { plan: node.clone(), side });
     let rows = |operator: &Operator| Cardinality::of(operator.input()).rows;
     sides.filter(Operator::is_row_wise).reduce(|left, right| if rows(&right) > rows(&left) { right } else { left })
+}
+
+fn is_large_and_by_ranges(join: &Join) -> bool {
+    const PAIRS_MIN: f64 = 4e6;
+    Inequalities::of(join, 0).is_some_and(|it| it.are_two())
+        && Cardinality::of(&join.left).rows * Cardinality::of(&join.right).rows >= PAIRS_MIN
 }
 
 /// An outer, semi or anti join cannot choose which side it builds. If that is much the larger, the probe side is evaluated

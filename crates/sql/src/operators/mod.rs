@@ -38,6 +38,7 @@ mod order;
 mod partitioned_join;
 mod pipeline;
 mod pruning;
+mod range_index;
 mod ranked_argument;
 mod repeats;
 mod scan_condition;

@@ -13,6 +13,7 @@ use datafusion::logical_expr::{Join, LogicalPlan};
 use super::batch::decode;
 use super::broadcast_join::JoinKind;
 use super::join_index::JoinIndex;
+use super::range_index::{Inequalities, Partners, RangeIndex};
 use super::{Expression, RowBatch, Sink};
 use crate::error::{Error, Result};
 
@@ -30,6 +31,7 @@ pub(crate) struct PartitionedJoin {
     nulls_match: bool,
     /// The join's non-equality condition, and the columns that it reads.
     residual: Option<(Expression, Vec<bool>)>,
+    inequalities: Option<Inequalities>,
     probe_schema: DFSchemaRef,
 }
 
@@ -68,6 +70,7 @@ impl PartitionedJoin {
             keys,
             nulls_match: join.null_equality == NullEquality::NullEqualsNull,
             residual: residual.transpose()?,
+            inequalities: Inequalities::of(join, side),
             probe_schema: [&join.left, &join.right][1 - side].schema().clone(),
         })
     }
@@ -80,13 +83,14 @@ impl PartitionedJoin {
         sink: Sink<'_>,
     ) -> Result<()> {
         let index = JoinIndex::new(&self.keys_of(self.side, build)?, build.count, self.nulls_match)?;
-        let mut matched = vec![false; build.count];
+        let ranges = self.inequalities.clone().map_or(Ok(None), |it| RangeIndex::new(it, build, &index))?;
+        let (mut matched, mut buffer) = (vec![false; build.count], Vec::new());
         for rows in probe {
             let rows = rows?;
-            let buckets = index.look_up(&self.keys_of(1 - self.side, &rows)?, rows.count)?;
+            let candidates = Partners::new((&index, ranges.as_ref()), &rows, &self.keys_of(1 - self.side, &rows)?)?;
             let mut pairs = [Vec::new(), Vec::new()];
-            for (bucket, row) in buckets.into_iter().zip(0..) {
-                let partners = index.rows_in(bucket);
+            for row in 0..rows.count as u32 {
+                let partners = candidates.of(row as usize, &mut buffer);
                 if self.yields_pairs {
                     pairs[0].extend(partners);
                 } else if self.residual.is_some() {
