@@ -14,6 +14,11 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 use firstlight_compute::aggregate::Percentile;
 
+use super::ranked_values::RankedValues;
+
+/// A frame with more values than this is kept in order, if it moves.
+const UNORDERED_VALUES_MAX: usize = 128;
+
 /// Our implementation of the aggregate `name`, if it needs one, and the argument type that it takes.
 pub(super) fn implementation(name: &str, argument: &DataType, distinct: bool) -> Option<(Arc<AggregateUDF>, DataType)> {
     const ANY_INTEGER: DataType = DataType::Decimal128(20, 0);
@@ -116,6 +121,9 @@ impl Accumulator for Mean {
 #[derive(Debug)]
 struct Values<T: ArrowPrimitiveType> {
     values: VecDeque<T::Native>,
+    /// The same values, once a long frame has been evaluated twice.
+    ranked: Option<RankedValues<T::Native>>,
+    was_evaluated: bool,
     data_type: DataType,
     distinct: bool,
     /// The second argument, once a row has shown it. `median` has none.
@@ -125,7 +133,26 @@ struct Values<T: ArrowPrimitiveType> {
 impl<T: ArrowPrimitiveType> Values<T> {
     fn new(call: &AccumulatorArgs) -> Values<T> {
         let data_type = call.return_type().clone();
-        Values { values: VecDeque::new(), data_type, distinct: call.is_distinct, fraction: None }
+        let distinct = call.is_distinct;
+        Values { values: VecDeque::new(), ranked: None, was_evaluated: false, data_type, distinct, fraction: None }
+    }
+
+    /// The two values that the percentile lies between, and its weight. There must be some value.
+    fn neighbours(&mut self, percentile: Percentile) -> ([T::Native; 2], i128) {
+        if std::mem::replace(&mut self.was_evaluated, true) && self.values.len() > UNORDERED_VALUES_MAX {
+            self.ranked.get_or_insert_with(|| RankedValues::new(self.values.iter().copied(), self.distinct));
+        }
+        if let Some(ranked) = &mut self.ranked {
+            let (ranks, weight) = percentile.place(ranked.len() as i64, &self.data_type);
+            return (ranks.map(|rank| ranked.at(rank as usize)), weight);
+        }
+        let mut values = Vec::from(self.values.clone());
+        if self.distinct {
+            values.sort_unstable_by(|a, b| a.compare(*b));
+            values.dedup_by(|a, b| a.is_eq(*b));
+        }
+        let (ranks, weight) = percentile.place(values.len() as i64, &self.data_type);
+        (ranks.map(|rank| *values.select_nth_unstable_by(rank as usize, |a, b| a.compare(*b)).1), weight)
     }
 }
 
@@ -136,12 +163,17 @@ impl<T: ArrowPrimitiveType + Debug> Accumulator for Values<T> {
                 return exec_err!("A percentile's fraction must be a constant from 0 to 1");
             }
         }
-        self.values.extend(values[0].as_primitive::<T>().iter().flatten());
+        for value in values[0].as_primitive::<T>().iter().flatten() {
+            self.values.push_back(value);
+            self.ranked.iter_mut().for_each(|ranked| ranked.push(value));
+        }
         Ok(())
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.values.drain(..values[0].len() - values[0].null_count());
+        for value in self.values.drain(..values[0].len() - values[0].null_count()) {
+            self.ranked.iter_mut().for_each(|ranked| ranked.remove_oldest(value));
+        }
         Ok(())
     }
 
@@ -152,24 +184,18 @@ impl<T: ArrowPrimitiveType + Debug> Accumulator for Values<T> {
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let failed = |failure| exec_datafusion_err!("{failure}");
         let percentile = Percentile::new(self.fraction.unwrap_or(0.5), true, false).map_err(failed)?;
-        let mut values = Vec::from(self.values.clone());
-        if values.is_empty() {
+        if self.values.is_empty() {
             return ScalarValue::try_from(&self.data_type);
         }
-        if self.distinct {
-            values.sort_unstable_by(|a, b| a.compare(*b));
-            values.dedup_by(|a, b| a.is_eq(*b));
-        }
-        let (ranks, weight) = percentile.place(values.len() as i64, &self.data_type);
-        let [from, to] = ranks.map(|rank| {
-            let (_, value, _) = values.select_nth_unstable_by(rank as usize, |a, b| a.compare(*b));
-            ScalarValue::new_primitive::<T>(Some(*value), &self.data_type)?.to_array()
-        });
+        let (neighbours, weight) = self.neighbours(percentile);
+        let [from, to] = neighbours.map(|it| ScalarValue::new_primitive::<T>(Some(it), &self.data_type)?.to_array());
         ScalarValue::try_from_array(&percentile.between(&from?, &to?, &[weight], &self.data_type).map_err(failed)?, 0)
     }
 
     fn size(&self) -> usize {
-        size_of_val(self) + self.values.capacity() * size_of::<T::Native>()
+        size_of_val(self)
+            + self.values.capacity() * size_of::<T::Native>()
+            + self.ranked.as_ref().map_or(0, RankedValues::bytes)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

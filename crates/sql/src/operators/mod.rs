@@ -40,6 +40,7 @@ mod pipeline;
 mod pruning;
 mod range_index;
 mod ranked_argument;
+mod ranked_values;
 mod repeats;
 mod scan_condition;
 pub(crate) mod scan_filter;
