@@ -22,7 +22,7 @@ use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Col
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
 use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, spend, widest};
-use super::{RowBatch, sizes};
+use super::{RowBatch, sizes, varying_like};
 
 type Physical = Arc<dyn PhysicalExpr>;
 
@@ -267,6 +267,11 @@ impl Metered {
         let values = self.node.children().into_iter().map(|child| child.evaluate(batch)).collect::<Result<_>>()?;
         let (mut arguments, count) = (Arguments::new(values, self.cost), batch.num_rows());
         spend(|| arguments.work(count))?;
+        if let Some(like) = self.node.downcast_ref::<LikeExpr>()
+            && let Some(results) = varying_like::evaluate(like, &arguments.values)?
+        {
+            return Ok(ColumnarValue::Array(results));
+        }
         let Some(patterns) = arguments.patterns() else { return self.evaluate_in_steps(&arguments, count) };
 
         // Sort the rows by their pattern, or every step would compile every pattern again.

@@ -52,6 +52,7 @@ pub(crate) mod sorter;
 mod sorting;
 mod ticks;
 mod time_grain;
+mod varying_like;
 mod vectorised;
 mod window;
 pub(crate) mod work;
