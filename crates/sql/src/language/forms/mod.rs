@@ -17,6 +17,7 @@ mod fetch;
 mod filter;
 mod from_first;
 mod grouping_sets;
+mod in_values;
 mod operators;
 mod pivot_statements;
 pub(super) mod pivots;
@@ -51,6 +52,7 @@ const RULES: &[Rule] = &[
     Rule::Tokens(pivot_statements::into_clauses),
     Rule::Tokens(from_first::add_select),
     Rule::Tokens(filter::add_where),
+    Rule::Tokens(in_values::into_subquery),
     Rule::Tokens(asof::add_match_condition),
     Rule::Query(fetch::into_limit),
     Rule::Query(distinct_on::mark),
