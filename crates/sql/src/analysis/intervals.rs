@@ -50,11 +50,12 @@ struct EstimatedColumn {
     quantity: Quantity,
     calls: Vec<usize>,
     formula: Expr,
-    node: Aggregate,
+    /// Shared, since a copy for each of thousands of calls would take their square.
+    node: Arc<Aggregate>,
 }
 
 impl EstimatedColumn {
-    fn new(name: String, formula: Expr, node: &Aggregate) -> EstimatedColumn {
+    fn new(name: String, formula: Expr, node: &Arc<Aggregate>) -> EstimatedColumn {
         let calls = columns_of(&formula, &node.schema).into_iter().filter_map(|it| it.checked_sub(key_columns(node)));
         EstimatedColumn {
             name,
@@ -88,7 +89,7 @@ impl IntervalAnalysis {
         else {
             return Ok(analysis);
         };
-        let keys = key_columns(node);
+        let (keys, node) = (key_columns(node), &Arc::new(node.clone()));
         let calls = |sources: Vec<usize>| -> Vec<usize> {
             sources.into_iter().filter_map(|source| source.checked_sub(keys)).collect()
         };
