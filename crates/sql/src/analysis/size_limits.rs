@@ -12,6 +12,9 @@ const SMALL_ROWS: u64 = 4_000_000;
 /// A table that would take more memory than this on every node is not small, however few its rows.
 const SMALL_BYTES: u64 = 256 << 20;
 
+/// No index says how long a table's lists are, so they are taken to be this long.
+const ITEMS_IN_A_LIST: u64 = 100;
+
 /// The most memory that a window function with a `PARTITION BY` may take on one node, where it cannot spill.
 const WINDOW_BYTES: u64 = 64 << 20;
 
@@ -30,6 +33,11 @@ impl SizeLimits {
 
     pub(crate) fn rows_in_stages(self) -> u64 {
         self.0.unwrap_or(SMALL_ROWS)
+    }
+
+    /// The most rows whose lists one node may unnest all at once.
+    pub(crate) fn rows_to_unnest(self) -> u64 {
+        self.0.unwrap_or(SMALL_ROWS / ITEMS_IN_A_LIST)
     }
 
     /// The `usual` limit on what an operator holds, or less if the `small_rows` option is very low.

@@ -182,6 +182,9 @@ fn fit_on_coordinator(plan: &LogicalPlan, split: &PlanSplit, options: &Options) 
     let regroups = split.regrouping.as_ref().is_some_and(|node| !node.group_expr.is_empty());
     let window = split.on_coordinator.iter().find(|it| is_partitioned_window(&it.plan));
     let small = window.map_or(size_limits.rows_in_stages(), |it| size_limits.rows_in_a_window(it.input().schema()));
+    let unnests =
+        split.grouping.is_none() && split.on_coordinator.iter().any(|it| matches!(it.plan, LogicalPlan::Unnest(_)));
+    let small = if unnests { small.min(size_limits.rows_to_unnest()) } else { small };
     if !(overloads_coordinator || regroups) || split.path.rows_in(&split.needed_blocks()?) <= small {
         return Ok(Fit::Everything);
     }
