@@ -79,26 +79,24 @@ pub(super) fn new_gate(servers: usize) -> Gate {
     })
 }
 
-/// One client for each gate: each HDFS has its own, and all of S3's buckets share one.
-fn one_client_per_gate() -> Vec<Arc<StoreClient>> {
-    let mut clients = Vec::from_iter(CLIENTS.lock().values().cloned());
-    clients.dedup_by(|one, other| !one.has_folders() && !other.has_folders());
-    clients
+/// Each HDFS, and each of S3's buckets, has a client with a gate of its own.
+fn all_clients() -> Vec<Arc<StoreClient>> {
+    CLIENTS.lock().values().cloned().collect()
 }
 
 /// The state of the gate before each store that this process has used.
 pub fn gate_statistics() -> Vec<Statistics> {
-    one_client_per_gate().iter().map(|client| client.gate.statistics()).collect()
+    all_clients().iter().map(|client| client.gate.statistics()).collect()
 }
 
 /// Whether any store is away, or requests for one are being held back. Optional requests are then better left out.
 pub fn is_backed_up() -> bool {
-    one_client_per_gate().iter().any(|client| client.gate.is_away() || client.gate.statistics().waiting > 0)
+    all_clients().iter().any(|client| client.gate.is_away() || client.gate.statistics().waiting > 0)
 }
 
 /// The URLs of the stores that requests are waiting for, and that answer none of them or have locked this node out.
 pub fn unanswering_stores() -> Vec<String> {
-    let clients = one_client_per_gate().into_iter();
+    let clients = all_clients().into_iter();
     clients
         .filter(|it| it.gate.is_away() && !it.gate.is_idle() || it.is_locked_out())
         .map(|client| client.url.clone())

@@ -10,7 +10,7 @@ mod odd_keys;
 pub(super) mod standing;
 
 use std::error::Error;
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 use std::{env, fmt, fs, io};
 
@@ -43,9 +43,6 @@ const WRITE_HEDGE_AFTER: Duration = Duration::from_secs(2);
 /// the library sends them from tasks of its own.
 const BULK_BYTES: u64 = 1 << 20;
 
-/// All buckets are at the same servers, and so share one gate.
-static GATE: OnceLock<Gate> = OnceLock::new();
-
 static CLOCK_WARNING: Once = Once::new();
 
 /// A client for a bucket, configured by the `AWS_*` variables, and its gate.
@@ -67,7 +64,8 @@ pub(super) fn open(bucket: &str) -> Result<(AmazonS3, Gate), Box<dyn Error>> {
         .iter()
         .find_map(|key| builder.get_config_value(key));
     let bucket = Arc::new(Bucket::new(credentials.clone(), region.unwrap_or("us-east-1".into())));
-    let gate = GATE.get_or_init(|| new_gate(servers.len().max(1))).clone();
+    // S3 throttles parts of a bucket, so one that is throttled must not hold up the others.
+    let gate = new_gate(servers.len().max(1));
     let store = builder
         .with_credentials(credentials)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
