@@ -1,5 +1,5 @@
 //! Lists the objects below an address. A store returns a thousand names for each request, and pages must be requested
-//! one after another, so folders are listed concurrently.
+//! one after another, so folders are listed concurrently, unless they are so small that the pages are fewer.
 
 use firstlight_gate::Repeat;
 use firstlight_model::Failure;
@@ -11,6 +11,11 @@ use super::clients::LISTING_BYTES;
 use super::{Address, found, wait};
 
 const FOLDERS_AT_ONCE: usize = 32;
+
+const PAGE_OBJECTS: usize = 1000;
+
+/// So many folders show how large they all are.
+const SAMPLED_FOLDERS: usize = 8;
 
 impl Address {
     /// The relative paths of all objects below this address, in no order. Blocks the calling thread.
@@ -38,8 +43,14 @@ impl Address {
                 folders.extend(level.common_prefixes.into_iter().map(|key| self.at(key)));
             }
         }
-        let trees = stream::iter(folders).map(|folder| async move { folder.list_flat().await });
-        objects.extend(trees.buffer_unordered(FOLDERS_AT_ONCE).try_concat().await?);
+        let step = folders.len().div_ceil(SAMPLED_FOLDERS).max(1);
+        let sampled = Vec::from_iter((0..folders.len()).step_by(step).rev().map(|place| folders.remove(place)));
+        let (sampled_count, in_sample) = (sampled.len(), list_each(sampled).await?);
+        // HDFS has no listing but of one folder.
+        if !self.has_folders() && in_sample.len() < sampled_count * (PAGE_OBJECTS / FOLDERS_AT_ONCE) {
+            return self.list_flat().await;
+        }
+        objects.extend(in_sample.into_iter().chain(list_each(folders).await?));
         // Some tools mark a folder with an empty object of its name.
         objects.retain(|object| object.location != self.key);
         Ok(objects)
@@ -85,4 +96,9 @@ impl Address {
         let attempt = || list().map_err(|error| self.failure("list", error));
         self.request(LISTING_BYTES, Repeat::Retry, attempt).await
     }
+}
+
+async fn list_each(folders: Vec<Address>) -> Result<Vec<ObjectMeta>, Failure> {
+    let trees = stream::iter(folders).map(|folder| async move { folder.list_flat().await });
+    trees.buffer_unordered(FOLDERS_AT_ONCE).try_concat().await
 }
