@@ -122,8 +122,9 @@ impl JobsApi {
     }
 
     /// How many jobs were running in the whole cluster a moment ago, or had only just ended.
-    pub async fn running_count(&self) -> usize {
-        self.records.running_count().await
+    /// A count below `far_from_limit` may be older, since no submit waits for the next.
+    pub async fn running_count(&self, far_from_limit: usize) -> usize {
+        self.records.running_count(far_from_limit).await
     }
 
     /// How many jobs this user has running in the whole cluster, and how many all users have. It reads a record for

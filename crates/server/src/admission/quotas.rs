@@ -115,7 +115,8 @@ impl Quotas {
         let _place = place.ok_or_else(|| Refused::new(StatusCode::SERVICE_UNAVAILABLE, "the submit was abandoned"))?;
         let check = |(own, all)| check_quota("jobs running", user, own, all, self.jobs_max);
         // Each count costs more than the last, and only the exact one may refuse a job.
-        let at_most = jobs.running_count().await.max(jobs.running_here_for(user));
+        let far_from_limit = (self.jobs_max / 2).saturating_sub(4 * SUBMITS_AT_ONCE);
+        let at_most = jobs.running_count(far_from_limit).await.max(jobs.running_here_for(user));
         if check((at_most, at_most)).is_err() && check(jobs.count_running(user, false).await?).is_err() {
             check(jobs.count_running(user, true).await?)?;
         }

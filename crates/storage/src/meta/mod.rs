@@ -146,6 +146,12 @@ impl MetaStore {
         with_timeout("write", key, self.backend.put_if(key, expected, value)).await
     }
 
+    /// Like [`Self::put_if`] for a key that should not exist, when a client is waiting. It saves a round trip just after
+    /// another call, but then fails rather than fail over if etcd's member has frozen since. The caller must try again.
+    pub async fn create_promptly(&self, key: &str, value: Bytes) -> Result<Put, Failure> {
+        with_timeout("write", key, self.backend.create_promptly(key, value)).await
+    }
+
     /// Deletes `key` if it is at the `expected` version, and says whether it did.
     pub async fn delete_if(&self, key: &str, expected: Version) -> Result<bool, Failure> {
         with_timeout("delete", key, self.backend.delete_if(key, expected)).await
@@ -240,6 +246,9 @@ struct LeaseId(u64);
 trait MetaBackend: Send + Sync {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Failure>;
     async fn put_if(&self, key: &str, expected: Option<Version>, value: Bytes) -> Result<Put, Failure>;
+    async fn create_promptly(&self, key: &str, value: Bytes) -> Result<Put, Failure> {
+        self.put_if(key, None, value).await
+    }
     async fn delete_if(&self, key: &str, expected: Version) -> Result<bool, Failure>;
     async fn list(&self, prefix: &str) -> Result<Listing, Failure>;
     /// Some of the first keys after `_after`, and whether there are more. By default the first page is the only one.

@@ -90,8 +90,9 @@ impl JobRecords {
         self.get(&hint_key(job)).await
     }
 
-    /// How many jobs had a hint a moment ago. One submit in each period counts them again, and waits briefly for that.
-    pub(crate) async fn running_count(self: &Arc<Self>) -> usize {
+    /// How many jobs had a hint a moment ago. One submit in each period counts them again. It waits briefly for that,
+    /// unless the last count was below `far_from_limit`.
+    pub(crate) async fn running_count(self: &Arc<Self>, far_from_limit: usize) -> usize {
         let is_due = {
             let mut asked_at = self.running.asked_at.lock();
             asked_at.take_if(|at| at.elapsed() >= COUNT_PERIOD);
@@ -99,7 +100,10 @@ impl JobRecords {
         };
         if is_due {
             let records = self.clone();
-            _ = timeout(COUNT_PERIOD, tokio::spawn(async move { records.count_running().await })).await;
+            let counting = tokio::spawn(async move { records.count_running().await });
+            if self.running.count.load(Relaxed) >= far_from_limit {
+                _ = timeout(COUNT_PERIOD, counting).await;
+            }
         }
         self.running.count.load(Relaxed)
     }
@@ -147,7 +151,7 @@ impl JobRecords {
             self.refer(job, coordinator).await?;
         }
         let hint = Hint { coordinator, written: Utc::now() };
-        let outcome = self.meta.put_if(&hint_key(job), previous, encode(&hint)).await;
+        let outcome = self.write(&hint_key(job), previous, encode(&hint)).await;
         // A write that seems to have failed may have happened.
         if coordinator == self.me {
             self.add_own_job(job);

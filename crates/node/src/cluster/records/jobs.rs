@@ -194,7 +194,7 @@ impl JobRecords {
         };
         let value = [&encode(&record), answer_schema].concat();
         let bytes = value.len() as u64 + RecordQuota::JOB_BYTES;
-        let is_created = self.meta.put_if(&format!("plans/{job}"), None, value.into()).await? != Put::Conflict;
+        let is_created = self.meta.create_promptly(&format!("plans/{job}"), value.into()).await? != Put::Conflict;
         if is_created {
             self.quota.note(plan, bytes);
         }
@@ -363,7 +363,7 @@ impl JobRecords {
     ) -> Result<Option<Version>, Failure> {
         let inline_result = inline_result.map(|event| InlineResult { checksum: xxh3_64(&event), event });
         let (key, bytes) = (format!("job_states/{job}"), encode(&(job_state, inline_result)));
-        let attempt = async || match self.meta.put_if(&key, previous, bytes.clone()).await? {
+        let attempt = async || match self.write(&key, previous, bytes.clone()).await? {
             Put::Written(version) => Ok(Some(version)),
             // The conflict may be with an earlier try of this very write.
             Put::Conflict => {
@@ -406,6 +406,14 @@ impl JobRecords {
 
     pub(super) async fn delete_checkpoints(&self, job: JobId) -> Result<(), Failure> {
         self.store.delete_prefix(&checkpoints_prefix(job)).await
+    }
+
+    /// Writes a record that a new job may be waiting for, in place of `previous`.
+    pub(super) async fn write(&self, key: &str, previous: Option<Version>, value: Bytes) -> Result<Put, Failure> {
+        match previous {
+            None => self.meta.create_promptly(key, value).await,
+            Some(_) => self.meta.put_if(key, previous, value).await,
+        }
     }
 
     pub(super) async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<Stored<T>>, Failure> {

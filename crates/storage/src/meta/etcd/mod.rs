@@ -38,6 +38,9 @@ use members::{EtcdMembers, RequestError};
 /// A listing is read in pages, so that each request meets its deadline however many jobs there have been.
 const PAGE_KEYS: usize = 2_048;
 
+/// A member that answered this recently is taken to be alive. It is long enough to plan a query in.
+const FRESH_ANSWER: Duration = Duration::from_millis(200);
+
 pub(super) struct Etcd {
     members: EtcdMembers,
     home: follow::Home,
@@ -160,13 +163,15 @@ impl Etcd {
         let revision_of = |txn: &wire::Txn| txn.header.revision;
         let outcome = match expected {
             Some(_) => self.in_order(self.update(priority, &request), revision_of).await,
-            // This hedged read also finds a live member for the creation, which can be sent only once.
-            None if self.read_key(priority, key).await?.is_some() => return Ok(Put::Conflict),
             None => self.in_order(self.members.once(priority, wire::TXN, &request), revision_of).await,
         };
         let txn = outcome.map_err(self.failed("write", key))?;
         self.check_fence(&txn, key)?;
         Ok(if txn.succeeded { Put::Written(Version(txn.header.revision as u64)) } else { Put::Conflict })
+    }
+
+    fn put(&self, key: &str, value: &[u8]) -> Value {
+        json!({"request_put": {"key": self.stored_key(key), "value": wire::encode(value)}})
     }
 
     fn transaction(&self, conditions: Vec<Value>, write: Value) -> Value {
@@ -209,10 +214,20 @@ impl MetaBackend for Etcd {
     }
 
     async fn put_if(&self, key: &str, expected: Option<Version>, value: Bytes) -> Result<Put, Failure> {
-        let put = json!({"request_put": {"key": self.stored_key(key), "value": wire::encode(&value)}});
         // Every commit replaces a value, and a job has one at a time. A creation starts new work, which can wait.
         let priority = if expected.is_some() { Priority::Vital } else { Priority::Result };
-        self.write_if(priority, key, expected, put).await
+        // This hedged read also finds a live member for the creation, which can be sent only once.
+        if expected.is_none() && self.read_key(priority, key).await?.is_some() {
+            return Ok(Put::Conflict);
+        }
+        self.write_if(priority, key, expected, self.put(key, &value)).await
+    }
+
+    async fn create_promptly(&self, key: &str, value: Bytes) -> Result<Put, Failure> {
+        if self.members.since_last_answer() > FRESH_ANSWER {
+            return self.put_if(key, None, value).await;
+        }
+        self.write_if(Priority::Result, key, None, self.put(key, &value)).await
     }
 
     async fn delete_if(&self, key: &str, expected: Version) -> Result<bool, Failure> {

@@ -64,6 +64,7 @@ macro_rules! on_both_stores {
 
 on_both_stores!(
     writes_happen_only_at_the_expected_version,
+    a_prompt_creation_replaces_nothing,
     a_version_never_comes_back,
     a_listing_has_exactly_the_keys_with_the_prefix,
     contending_updates_lose_nothing,

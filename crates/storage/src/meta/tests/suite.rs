@@ -23,6 +23,14 @@ pub(super) async fn writes_happen_only_at_the_expected_version(open: impl Fn() -
     assert_eq!(other.get("a/b").await.unwrap(), None);
 }
 
+pub(super) async fn a_prompt_creation_replaces_nothing(open: impl Fn() -> MetaStore) {
+    let store = open();
+    assert_eq!(store.get("k").await.unwrap(), None);
+    let Put::Written(version) = store.create_promptly("k", "one".into()).await.unwrap() else { panic!("k was free") };
+    assert_eq!(store.create_promptly("k", "two".into()).await.unwrap(), Put::Conflict);
+    assert_eq!(store.get("k").await.unwrap(), Some(Entry { value: "one".into(), version }));
+}
+
 pub(super) async fn a_version_never_comes_back(open: impl Fn() -> MetaStore) {
     let store = open();
     let first = written(&store, "k", None, "same").await;
