@@ -4,6 +4,7 @@
 //! reducers: they are few, but take most of the time and the memory. Times are by the run queue's clock.
 //! `journal/410-refusing-by-cost.md` has the measurements.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::classes::Class;
@@ -26,12 +27,19 @@ const LARGE_OPENINGS_MAX: usize = 2;
 /// or while it has this many in any phase.
 const LARGE_JOBS_MAX: usize = 8;
 
+/// A node that has had openings to do for [`CROWD_STANDS_AFTER`] without a break keeps the openings of this many users, or of
+/// two for each thread. That leaves no thread idle, and bounds the wait of those that it takes.
+const OPENING_USERS_MAX: usize = 16;
+/// With fewer openings than this, the node has caught up.
+pub(super) const OPENINGS_CAUGHT_UP: usize = 2;
+
 /// How a node's recent time was spent.
 #[derive(Default)]
 pub(super) struct Pressure {
     pub(super) queued_refresh_share: f64,
     opening_share: f64,
     crowded_for: Duration,
+    behind_for: Duration,
 }
 
 impl Pressure {
@@ -42,6 +50,19 @@ impl Pressure {
         self.opening_share += (f64::from(is_opening) - self.opening_share) * weight;
         let is_crowded = jobs >= if self.has_standing_crowd() { CROWD_ENDS_BELOW } else { CROWD };
         self.crowded_for = if is_crowded { self.crowded_for + time } else { Duration::ZERO };
+    }
+
+    /// The node has spent `time` on one work item, while at least so many jobs were opening.
+    pub(super) fn count_openings(&mut self, time: Duration, openings: usize) {
+        self.behind_for = if openings >= OPENINGS_CAUGHT_UP { self.behind_for + time } else { Duration::ZERO };
+    }
+
+    /// Whether one more job must be refused, whoever asks, given the users of those that are opening. Users are counted,
+    /// and not jobs, so that no one user can shut out the others.
+    pub(super) fn refuses_everyone(&self, threads: u32, opening_users: impl Iterator<Item = usize>) -> bool {
+        self.is_swamped()
+            && self.behind_for > CROWD_STANDS_AFTER
+            && BTreeSet::from_iter(opening_users).len() >= OPENING_USERS_MAX.max(2 * threads as usize)
     }
 
     /// Whether new jobs have kept arriving faster than the node can finish them.

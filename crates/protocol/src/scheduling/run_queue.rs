@@ -11,7 +11,7 @@ use firstlight_model::JobId;
 
 use super::classes::{Class, Floors, OpeningBurst, RefreshDebt};
 use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
-use super::pressure::{CROWD, Pressure};
+use super::pressure::{CROWD, OPENINGS_CAUGHT_UP, Pressure};
 use super::seniority::Seniority;
 use super::tasks::Priority;
 use crate::health::peers::NARROW_NODES_MAX;
@@ -231,6 +231,8 @@ impl<E> RunQueue<E> {
         }
         let jobs = self.batch_jobs().take(CROWD).count();
         self.pressure.charge(time, jobs, class == Class::Opening, is_queued && class.is_for_answers());
+        let openings = self.openings().take(OPENINGS_CAUGHT_UP).count();
+        self.pressure.count_openings(time, openings);
     }
 
     /// One of a job's work items has ended.
@@ -253,8 +255,12 @@ impl<E> RunQueue<E> {
         self.pressure.is_swamped()
     }
 
-    /// Whether new jobs keep arriving faster than the node can finish them, and `user` has some here already.
+    /// Whether new jobs keep arriving faster than the node can finish them, and `user` has some here already, or many users
+    /// are waiting for their first useful answers.
     pub fn is_swamped_by(&self, user: &str) -> bool {
+        if self.pressure.refuses_everyone(self.threads, self.openings().map(|entry| entry.user)) {
+            return true;
+        }
         let Some(&user) = self.users.get(user).filter(|_| self.pressure.is_swamped()) else { return false };
         let own =
             self.batch_jobs().filter(|entry| entry.user == user && self.now - entry.arrived_at >= JOB_COUNTS_AFTER);
@@ -279,6 +285,10 @@ impl<E> RunQueue<E> {
 
     fn batch_jobs(&self) -> impl Iterator<Item = &JobEntry<E>> {
         self.jobs.values().filter(|entry| entry.demand.class != Class::Continuous)
+    }
+
+    fn openings(&self) -> impl Iterator<Item = &JobEntry<E>> {
+        self.jobs.values().filter(|entry| entry.demand.class == Class::Opening)
     }
 
     fn is_overdrawn(&self, user: usize) -> bool {

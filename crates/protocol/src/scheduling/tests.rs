@@ -167,6 +167,22 @@ fn only_a_standing_crowd_of_openings_swamps_a_node_and_never_for_a_user_with_one
 }
 
 #[test]
+fn a_standing_queue_of_many_users_openings_refuses_everyone_until_it_is_short() {
+    let users = Vec::from_iter((0..80).map(|user| format!("user {user}")));
+    let mut queue = busy_with(&Vec::from_iter(users.iter().map(|user| (user.as_str(), mapping(Opening)))));
+    let set_class = |queue: &mut RunQueue<()>, first, class| {
+        (first..80).for_each(|job| queue.set_demand(JobId(job), mapping(class)));
+        shares::<1>(queue, 100);
+        queue.is_swamped_by("ann")
+    };
+    shares::<1>(&mut queue, 4000);
+    assert!(!queue.is_swamped_by("ann"), "a rush is not refused");
+    shares::<1>(&mut queue, 4000);
+    assert_eq!([80, 16, 15, 0].map(|first| set_class(&mut queue, first, Finishing)), [true, true, false, false]);
+    assert!(!set_class(&mut queue, 0, Opening), "nor is a rush beside the scans that the last one left");
+}
+
+#[test]
 fn a_swamped_node_takes_a_large_job_only_while_it_has_few() {
     let mut queue = busy_with(&[("bob", mapping(Opening)); 80]);
     let refuses_with = |queue: &mut RunQueue<()>, count, class| {
