@@ -1,10 +1,11 @@
-"""What nodes do only when there are over sixteen: they pass indexes to each other, and pace large slices."""
+"""What nodes do only when there are over sixteen: they pass indexes on, pace large slices, and warm their cells."""
 
 import re
 
 from support import data
 from support.cluster import running_cluster
 from support.flaky_proxy import running_flaky_proxy
+from support.processes import wait_until
 from support.s3 import running_s3, variables
 
 ROWS = 1_000_000
@@ -26,3 +27,22 @@ def test_a_new_version_is_answered_in_full_though_the_store_gives_no_node_its_in
             s3.write("t/second.parquet", file.read_bytes())
             rows = cluster.sql(f"{SQL} ORDER BY n", reducers=4)[-1]["rows"]
             assert rows == [{"n": 1, "parcels": ROWS - 1}, {"n": 2, "parcels": 1}]
+
+
+def test_an_opening_decodes_nothing_through_any_node(firstlight, tmp_path):
+    rows = data.select(f"SELECT i % 7 AS depot, unit(i, 0) AS kg FROM range({ROWS}) r(i)")
+    table = data.write_parquet(tmp_path / "t.parquet", rows, block_rows=20_000)
+    # A node that is late for a moment would rightly lose its lanes to one that lacks them.
+    with running_cluster(firstlight, tmp_path, nodes=17, threads=1, node_options=("--timeout-scale=50",)) as cluster:
+
+        def misses() -> float:
+            return sum(node.api.metrics()["firstlight_decoded_misses_total"] for node in cluster.nodes)
+
+        cluster.add_sampled_table("t", table, sample="1/4")
+        logs = [cluster.folder / "logs" / f"{node.id}.log" for node in cluster.nodes]
+        wait_until(lambda: all("preloaded the low levels" in log.read_text() for log in logs), "all have preloaded")
+        before = misses()
+        for node in cluster.nodes:
+            last = node.api.run("SELECT depot, sum(kg) AS kg FROM t GROUP BY depot", until_error="20%", every="60s")[-1]
+            assert (last["type"], last["basis"], len(last["rows"])) == ("stopped", "rows", 7)
+        assert misses() == before

@@ -1,5 +1,8 @@
 //! Loads ahead of any query what a job needs in order to open: tables' indexes, and the low levels of their samples.
 //!
+//! On a large cluster a node is seldom in a cell twice with the same blocks and columns, so queries would leave it cold. There it
+//! also decodes its lanes. In a small cluster every query warms every node.
+//!
 //! Invariant: preloading affects only speed. A job loads whatever it finds missing.
 
 use std::collections::{HashMap, HashSet};
@@ -9,7 +12,7 @@ use std::time::Duration;
 
 use firstlight_model::stored::decode;
 use firstlight_model::{BlockId, Failure, NodeId, PinnedTable};
-use firstlight_protocol::{Health, is_small_level, lanes_cached_by};
+use firstlight_protocol::{Health, is_large_cluster, is_small_level, lanes_cached_by};
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::tables::{Sample, SampleBlockName};
@@ -17,7 +20,7 @@ use futures::future::{OptionFuture, join_all};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::{Catalog, CatalogEntry, PREFIX};
+use super::{Catalog, CatalogEntry, PREFIX, run_blocking};
 use crate::cluster::membership::Membership;
 
 /// The index of a table with no sample is preloaded if it has this many blocks. A smaller one is decoded in a few
@@ -107,7 +110,8 @@ impl Catalog {
         fetched: &mut HashSet<SampleBlockName>,
     ) -> Result<(), Failure> {
         let table = self.table(pin).await?;
-        let Some(sample) = table.sample().filter(|sample| sample.files().is_remote()) else { return Ok(()) };
+        let decodes = is_large_cluster(rosters[0].len());
+        let Some(sample) = table.sample().filter(|it| decodes || it.files().is_remote()) else { return Ok(()) };
         let columns = Vec::from_iter(0..table.schema().fields().len());
         let (least, most) = PRELOADED_SAMPLE_BYTES.into_inner();
         let bytes = (self.cache.capacity_bytes() / PRELOADED_CACHE_PARTS).clamp(least, most);
@@ -118,6 +122,11 @@ impl Catalog {
         for &block in &missing {
             let fetch = OptionFuture::from(sample.files().fetch(block, &columns));
             with_urgency(Priority::Bulk, fetch).await.transpose()?;
+            if decodes {
+                let table = table.clone();
+                // A query that needs a damaged block meets the failure itself, and draws the block again.
+                _ = run_blocking(move || table.sample().map_or(Ok(()), |sample| sample.warm(block))).await;
+            }
             fetched.insert(sample.name_of(block));
         }
         if !missing.is_empty() {

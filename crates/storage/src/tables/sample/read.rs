@@ -44,14 +44,7 @@ impl Sample {
         columns: &[usize],
         check: &dyn Fn() -> Result<(), Failure>,
     ) -> Result<Vec<ScanBatch>, Failure> {
-        let kind = BlockKind::Sample(self.scan_level_of(block));
-        let read_file = || {
-            let batches =
-                BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, kind, |file, columns| {
-                    self.verify(block, file, columns)
-                });
-            batches.and_then(|mut batches| std::iter::from_fn(|| batches.next_packed()).collect())
-        };
+        let read_file = || self.read_file(block, columns);
         let is_apart = self.store_apart_from(table).is_some();
         loop {
             match if is_apart { without_waiting_for_outages(read_file) } else { read_file() } {
@@ -75,6 +68,20 @@ impl Sample {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Puts a block's columns in the node's cache, ahead of any query. A lost block is not drawn again for that.
+    pub fn warm(&self, block: BlockId) -> Result<(), Failure> {
+        // The cache admits a high level's column only at its second miss. One column at a time takes little memory.
+        let columns = (0..self.position_column()).flat_map(|column| [[column]; 2]);
+        columns.into_iter().try_for_each(|column| self.read_file(block, &column).map(drop))
+    }
+
+    fn read_file(&self, block: BlockId, columns: &[usize]) -> Result<Vec<ScanBatch>, Failure> {
+        let kind = BlockKind::Sample(self.scan_level_of(block));
+        let verify = |file: &OpenFile, columns: &[usize]| self.verify(block, file, columns);
+        let mut batches = BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, kind, verify)?;
+        std::iter::from_fn(|| batches.next_packed()).collect()
     }
 
     /// Whether the sample's store is away, while `table`, which was sampled, is somewhere else.
