@@ -98,7 +98,7 @@ fn a_first_estimate_costs_the_same_on_any_large_cluster() {
 }
 
 #[test]
-fn an_estimate_from_a_sample_costs_the_same_on_any_cluster() {
+fn an_estimate_from_a_sample_takes_the_same_nodes_and_writes_on_any_cluster() {
     let cost_on = |nodes: u32, first_answer_suffices: bool| {
         let outcome = Scenario {
             nodes,
@@ -118,11 +118,17 @@ fn an_estimate_from_a_sample_costs_the_same_on_any_cluster() {
     };
     let first = cost_on(4, true);
     assert_eq!((&first.0[..], first.1.writes, first.1.nodes, first.2), (&[4][..], 2, 4, 4));
-    assert_eq!([cost_on(64, true), cost_on(1000, true)], [first.clone(), first]);
+    assert_eq!(cost_on(64, true), first);
+    // Among hundreds of nodes the same four map more rows, to save a round.
+    let larger = cost_on(400, true);
+    assert_eq!((&larger.0[..], larger.1.writes, larger.1.nodes, larger.2), (&[32][..], 2, 4, 4));
+    assert_eq!(cost_on(1000, true), larger);
 
     let usable = cost_on(64, false);
-    assert_eq!((&usable.0[..], usable.1.nodes, usable.2), (&[4, 64][..], 8, 8));
-    assert_eq!(cost_on(1000, false), usable);
+    assert_eq!((&usable.0[..], usable.1.nodes, usable.2), (&[4, 64][..], 4, 4));
+    let with_margin = cost_on(400, false);
+    assert_eq!((&with_margin.0[..], with_margin.1.nodes, with_margin.2), (&[32, 128][..], 4, 4));
+    assert_eq!(cost_on(1000, false), with_margin);
 }
 
 #[test]

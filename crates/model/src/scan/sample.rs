@@ -26,6 +26,17 @@ const ROUND_LANES_FOR_A_NODE: u64 = 2;
 
 /// The first estimate waits for this many rows. Fewer are seldom usable, and say little of how many would be.
 const FIRST_ESTIMATE_ROWS: u64 = 500_000;
+/// Among hundreds of nodes, a second round takes far longer than a cell needs for millions of rows, and processors are not
+/// scarce. So the first estimate has those rows once for each so many nodes,
+const NODES_FOR_FIRST_ESTIMATE_ROWS: u32 = 50;
+/// up to this many times, which is enough for most questions.
+const FIRST_ESTIMATE_FACTOR_MAX: u32 = 8;
+
+/// A level with so many lanes fits a cell of eight nodes.
+const NARROW_LEVEL_LANES: usize = 32;
+/// A cheap level fits a cell of 16 nodes, each of which maps about a million rows of it at most.
+const CHEAP_LEVEL_LANES: usize = 64;
+const CHEAP_LEVEL_ROWS: u64 = 16 << 20;
 
 /// One level of a table's sample, and what a query needs of it.
 #[derive(Clone, Debug)]
@@ -182,12 +193,31 @@ impl Scan {
 
     /// The rank at the end of the levels that a first estimate should rest on.
     pub fn first_levels_end(&self) -> u32 {
+        self.end_of_levels_with(FIRST_ESTIMATE_ROWS)
+    }
+
+    /// The same for a query, whose rows are cheap. It is further among hundreds of nodes, but needs no wide round.
+    pub fn first_levels_end_of_query(&self) -> u32 {
+        let factor = (self.node_count() / NODES_FOR_FIRST_ESTIMATE_ROWS).clamp(1, FIRST_ESTIMATE_FACTOR_MAX);
+        let narrow = self.levels.iter().take_while(|level| level.maps.len() <= NARROW_LEVEL_LANES);
+        let narrow_end = narrow.last().map_or(0, |level| level.ranks.end);
+        self.end_of_levels_with(FIRST_ESTIMATE_ROWS * u64::from(factor)).min(narrow_end).max(self.first_levels_end())
+    }
+
+    fn end_of_levels_with(&self, wanted_rows: u64) -> u32 {
         let mut rows = 0;
         let last = self.levels.iter().find(|level| {
             rows += level.rows;
-            rows >= FIRST_ESTIMATE_ROWS
+            rows >= wanted_rows
         });
         last.map_or(self.sample_len(), |level| level.ranks.end)
+    }
+
+    /// How many levels, from the lowest, are so cheap that a round had better take one too many than risk another round.
+    pub fn cheap_levels(&self) -> Level {
+        let is_cheap = |level: &&ScanLevel| level.maps.len() <= CHEAP_LEVEL_LANES && level.rows <= CHEAP_LEVEL_ROWS;
+        let has_spare_nodes = self.node_count() >= 2 * NODES_FOR_FIRST_ESTIMATE_ROWS;
+        self.levels.iter().filter(|_| has_spare_nodes).take_while(is_cheap).count() as Level
     }
 
     /// How many levels, from the lowest, have so few rows that spreading them over the cluster leaves each node about one
@@ -273,6 +303,21 @@ mod tests {
         for chunk in scan.sample_chunks() {
             assert!(level.blocks_in(chunk.id.map - 3).any(|block| block == chunk.block));
         }
+    }
+
+    #[test]
+    fn a_first_estimate_has_more_rows_among_hundreds_of_nodes_but_not_at_the_price_of_a_wide_round() {
+        let levels_in_first = |nodes: u32, needed: u32| {
+            let levels = (0..10).map(|number: u32| SampleLevel {
+                needed: (100 + 128 * number..).take(needed as usize).collect(),
+                ..SampleLevel::whole(100 + 128 * number..228 + 128 * number, 1 << (18 + number.max(1) - 1))
+            });
+            let scan = Scan::new(1, 3, 0..100).placed_on(&crate::Placement::new((0..nodes).map(|seat| (seat, 1))));
+            let scan = scan.starting_with_sample(&Vec::from_iter(levels));
+            scan.levels_before(scan.first_levels_end_of_query())
+        };
+        assert_eq!([4, 64, 400].map(|nodes| levels_in_first(nodes, 128)), [2, 2, 5]);
+        assert_eq!([4, 400].map(|nodes| levels_in_first(nodes, 4)), [7, 8]);
     }
 
     #[test]

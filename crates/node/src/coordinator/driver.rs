@@ -31,10 +31,10 @@ use crate::jobs::event::{EncodedEvent, JobUpdate};
 use crate::jobs::job::Job;
 use crate::jobs::loaded::Loaded;
 
-/// Batches reports on large clusters, where both the cost of a poll and the rate of reports grow with the node count.
-/// After a poll that produced no action, the loop pauses for this many times the poll's duration.
+/// Batches a wide job's reports, since both the cost of a poll and the rate of reports grow with the node count. After a
+/// poll that produced no action, the loop pauses for this many times the poll's duration. A cell has too few reports for that.
 const PAUSE_PER_POLL: u32 = 20;
-/// A shorter pause, as on a small cluster, is not worth a timer.
+/// A shorter pause is not worth a timer.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(15);
 
@@ -192,7 +192,8 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         driver.announce_if_late();
         let began = runner.clock.now();
         let actions = driver.coordinator.poll(began);
-        let pause = if actions.is_empty() { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
+        let batches = actions.is_empty() && driver.coordinator.is_wide();
+        let pause = if batches { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
         driver.ticket.set_need(driver.coordinator.need());
         if actions.iter().any(|action| matches!(action, CoordinatorAction::Assign { .. })) {
             driver.watch.set_nodes(driver.coordinator.watched());

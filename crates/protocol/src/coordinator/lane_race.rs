@@ -15,7 +15,8 @@ use super::lanes::{LanePlacer, Reluctance};
 use super::map_tasks::{self, offers_of};
 use super::ramp_up::RampUp;
 use super::writer::StateWriter;
-use crate::health::peers::Peers;
+use crate::health::Load;
+use crate::health::peers::{NARROW_NODES_MAX, Peers};
 use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Reason, Remedy, Time};
 
 /// The second wave is for the racers that turn out to be late too.
@@ -23,6 +24,10 @@ const WAVES_MAX: u32 = 2;
 
 /// Once only one node in this many is left, the others show that it is late, and it gets far less time.
 const LAST_ONE_IN: usize = 8;
+
+/// A narrow round's hedge costs a few milliseconds on nodes that have the lanes decoded, so its first wave has this many times
+/// less patience than the second, which may have to fetch them.
+const FIRST_WAVE_HASTE: u32 = 3;
 
 /// The wait for all the chunks below one horizon.
 #[derive(Default)]
@@ -68,15 +73,16 @@ impl LaneRaces {
             return;
         }
         let usual = *self.usual.get_or_insert(now - self.began);
-        let wave_at = self.next_wave.get_or_insert(now + patience(usual, peers) / 2);
+        let haste = if self.nodes <= NARROW_NODES_MAX { FIRST_WAVE_HASTE } else { 1 };
+        let wave_at = self.next_wave.get_or_insert(now + usual.max(least_patience(peers) / haste) / 2);
         if LAST_ONE_IN * late.len() <= self.nodes {
-            *wave_at = (now + patience(usual / 2, peers) / 4).min(*wave_at);
+            *wave_at = (now + (usual / 2).max(least_patience(peers)) / 4).min(*wave_at);
         }
         if now < *wave_at {
             return;
         }
         self.waves += 1;
-        self.next_wave = Some(now + patience(usual, peers));
+        self.next_wave = Some(now + usual.max(least_patience(peers)));
         let chosen = BTreeSet::from_iter(unfinished.iter().filter(|task| !task.is_speculated()).map(|task| task.id));
         if !chosen.is_empty() {
             race(spec, writer, peers, trusted, &chosen, &late, self.waves == WAVES_MAX);
@@ -84,8 +90,8 @@ impl LaneRaces {
     }
 }
 
-fn patience(usual: Duration, peers: &Peers) -> Duration {
-    usual.max(peers.health().timeouts().lane * peers.health().median_slowdown())
+fn least_patience(peers: &Peers) -> Duration {
+    peers.health().timeouts().lane * peers.health().median_slowdown()
 }
 
 /// Gives the lanes of the `chosen` tasks to other nodes too, and if it can, to none that is `late` itself.
@@ -121,6 +127,7 @@ fn race(
         _ if raced.contains(&(node, map)) => Reluctance::Raced,
         _ if late.contains(&node) => Reluctance::Late,
         _ if peers.is_busy(node) => Reluctance::Busy,
+        _ if peers.health().load(node) != Load::Reserved => Reluctance::Unreserved,
         _ => Reluctance::None,
     };
     let is_spare = |node: &NodeId| !late.contains(node) && !peers.is_busy(*node) && peers.is_enlisted(*node);

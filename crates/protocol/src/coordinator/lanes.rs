@@ -3,11 +3,14 @@
 //! Who caches a lane depends on the [roster](crate::Roster) alone. Its *holders* are asked first. On a large cluster, a lane with few holders
 //! also has *standbys*, so that no lane depends on one slow node.
 //!
-//! Among hundreds of nodes, one more in a round costs more in messages and compiling than it saves in mapping. So there, a
-//! level's lanes form *bundles*, and the same nodes cache all of a bundle. See `journal/500-what-saturated-nodes-cost.md`.
+//! On a large cluster, one more node in a round costs more in messages and compiling than it saves in mapping, and is one more
+//! that may be late. So there a node caches a *bundle* of several lanes of each level, and the nearest holders of all the
+//! bundles are the coordinator's *cell* for that level. The low levels, of up to about 20 million rows in all, share one cell
+//! of four nodes. Each further level's cell is twice as large, and contains the last. See `journal/800-cells.md`.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use firstlight_model::{MapId, NodeId, Scan, ScanLevel, Span};
 
@@ -20,15 +23,21 @@ const COPIES_MIN: usize = 3;
 /// A level with more blocks than this for each member may not fit in the caches several times over.
 const SMALL_LEVEL_BLOCKS: usize = 32;
 
-/// A level keeps at least this many bundles,
-const BUNDLES_MIN: u32 = 64;
-/// and beyond that a bundle has this many lanes, or more if a node would otherwise cache several bundles.
+/// The smallest cell has this many nodes.
+const CELL_NODES_MIN: u32 = 4;
+/// In a larger one, each node has this many lanes of the level.
 const BUNDLE_LANES: u32 = 4;
+/// Most queries map a chunk in about a millisecond, or in under ten if it is cold.
+const CELL_CHUNK_TIME_MAX: Duration = Duration::from_millis(20);
+/// Among at least this many nodes, a cell stops growing before a node would have to cache several bundles of a level.
+const MANY_NODES: usize = 128;
 
 /// How unwilling a job is to give a node a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reluctance {
     None,
+    /// A large job's reducer may be flooding the node, and a hedge has no time for a second such node.
+    Unreserved,
     /// The node has more to do than most.
     Busy,
     /// The round is waiting for the node already.
@@ -47,12 +56,19 @@ pub(super) struct LanePlacer<'a> {
     trusted: &'a [NodeId],
     /// How many lanes each node has been given.
     loads: BTreeMap<NodeId, u32>,
+    /// Whether a bundle's lanes are divided among its holders.
+    splits_bundles: bool,
 }
 
 impl<'a> LanePlacer<'a> {
     /// Both lists must be sorted.
     pub(super) fn new(coordinator: NodeId, members: &'a [NodeId], trusted: &'a [NodeId]) -> Self {
-        LanePlacer { coordinator, members, trusted, loads: BTreeMap::new() }
+        LanePlacer { coordinator, members, trusted, loads: BTreeMap::new(), splits_bundles: false }
+    }
+
+    /// Leaves the cell if the job's chunks have taken so long, on average, that mapping outweighs the further nodes.
+    pub(super) fn for_chunks_of(self, chunk_time: Duration) -> Self {
+        LanePlacer { splits_bundles: chunk_time > CELL_CHUNK_TIME_MAX, ..self }
     }
 
     /// The node for each of these `lanes` of `level`. A lane that no trusted node caches goes where it would without them.
@@ -63,13 +79,13 @@ impl<'a> LanePlacer<'a> {
         lanes: impl IntoIterator<Item = Span>,
         reluctance: impl Fn(NodeId, MapId) -> Reluctance,
     ) -> Vec<(NodeId, Span)> {
-        let LanePlacer { coordinator, members, trusted, ref mut loads } = *self;
-        let width = bundles(level.maps.len() as u32, lanes_below(scan, level), members);
+        let LanePlacer { coordinator, members, trusted, ref mut loads, splits_bundles } = *self;
+        let width = cell_size(scan, level, members);
         let (copies, substitutes) =
             (LazyCell::new(|| Copies::of(width, members)), LazyCell::new(|| lane_holders(width, trusted)));
         // A standby that may have to fetch the lane is no better than a busy holder.
         let of_a_standby = if is_small_level(level.ranks.len(), members) { Reluctance::None } else { Reluctance::Busy };
-        let mut chosen = BTreeMap::new();
+        let (mut chosen, mut lanes_of) = (BTreeMap::new(), BTreeMap::<NodeId, u32>::new());
         let place = |span: Span| {
             let bundle = ((span.map - level.maps.start) % width) as usize;
             let Copies { holders, standbys } = &copies[bundle];
@@ -77,13 +93,15 @@ impl<'a> LanePlacer<'a> {
                 let (is_standby, load) = (standbys.contains(node), loads.get(node).copied().unwrap_or(u32::MAX));
                 let reluctance =
                     reluctance(**node, span.map).max(if is_standby { of_a_standby } else { Reluctance::None });
-                let splits_bundle = chosen.get(&bundle) != Some(*node);
-                (reluctance, splits_bundle, is_standby, load, node.seat.wrapping_sub(coordinator.seat))
+                let leaves_bundle = !splits_bundles && chosen.get(&bundle) != Some(*node);
+                let own_lanes = lanes_of.get(*node).copied().filter(|_| splits_bundles);
+                (reluctance, leaves_bundle, is_standby, own_lanes, load, node.seat.wrapping_sub(coordinator.seat))
             };
             let usable = holders.iter().chain(standbys).filter(|node| trusted.binary_search(node).is_ok());
             let best = usable.min_by_key(cost).or_else(|| substitutes[bundle].iter().min_by_key(cost));
             let node = *best.expect("every lane is held");
             chosen.insert(bundle, node);
+            *lanes_of.entry(node).or_default() += 1;
             if is_large_cluster(members.len()) {
                 *loads.entry(node).or_default() += 1;
             }
@@ -119,17 +137,23 @@ pub fn lanes_cached_by(node: NodeId, lanes: u32, lanes_below: Option<u32>, membe
     (held.collect(), backed.collect())
 }
 
-fn lanes_below(scan: &Scan, level: &ScanLevel) -> Option<u32> {
-    scan.levels().iter().find(|below| below.maps.end == level.maps.start).map(|below| below.maps.len() as u32)
+/// How many bundles `level` has, and so on how many nodes it is mapped, at most.
+pub(super) fn cell_size(scan: &Scan, level: &ScanLevel, members: &[NodeId]) -> u32 {
+    let below = scan.levels().iter().find(|below| below.maps.end == level.maps.start);
+    bundles(level.maps.len() as u32, below.map(|below| below.maps.len() as u32), members)
 }
 
 /// How many bundles so many `lanes` form. A level with no more lanes than the one below has reached the limit, so one lane
 /// may be work enough for a node.
 fn bundles(lanes: u32, lanes_below: Option<u32>, members: &[NodeId]) -> u32 {
-    if lanes_below.is_none_or(|below| below >= lanes) || members.len() < 2 * BUNDLES_MIN as usize {
+    if lanes_below.is_none_or(|below| below >= lanes) || !is_large_cluster(members.len()) {
         return lanes;
     }
-    (lanes / BUNDLE_LANES).min(1 << (members.len() / COPIES_MIN).ilog2()).max(BUNDLES_MIN).min(lanes)
+    let most = match members.len() {
+        ..MANY_NODES => u32::MAX,
+        count => (1 << (count / COPIES_MIN).ilog2()).max(MANY_NODES as u32 / 2),
+    };
+    (lanes / BUNDLE_LANES).clamp(CELL_NODES_MIN, most).min(lanes)
 }
 
 /// The nodes that cache one bundle.
@@ -198,14 +222,16 @@ mod tests {
 
     #[test]
     fn a_level_is_spread_evenly_over_its_coordinator_and_nodes_that_hold_its_lanes() {
-        for (count, lanes) in [(1, 4), (3, 4), (4, 16), (5, 4), (17, 16), (400, 4), (400, 32)] {
+        for (count, lanes, most) in
+            [(1, 4, 4), (3, 4, 2), (4, 16, 4), (5, 4, 1), (17, 16, 4), (400, 4, 1), (400, 32, 4)]
+        {
             let nodes = nodes(count);
             for &coordinator in nodes.iter().take(20) {
                 let placed = place(&mut LanePlacer::new(coordinator, &nodes, &nodes), lanes, &[]);
                 assert!(placed.contains(&coordinator));
                 for (lane, &node) in (0..).zip(&placed) {
                     let (held, _) = lanes_cached_by(node, lanes, Some(1), &nodes);
-                    assert!(held.contains(&lane) && held.len() as u32 <= lanes.div_ceil(count as u32));
+                    assert!(held.contains(&lane) && held.len() <= most);
                 }
             }
         }
@@ -233,16 +259,37 @@ mod tests {
         let members = nodes(400);
         let mut placer = LanePlacer::new(members[7], &members, &members);
         [64, 32, 16, 8, 4].into_iter().for_each(|lanes| drop(place(&mut placer, lanes, &[])));
-        assert_eq!((placer.loads.len(), placer.loads.values().max()), (64, Some(&2)));
+        assert_eq!((placer.loads.len(), placer.loads.values().max()), (16, Some(&9)));
     }
 
     #[test]
-    fn bundles_put_a_wide_level_on_fewer_nodes_unless_its_lanes_may_be_long() {
+    fn a_cell_has_a_node_for_every_four_lanes_unless_they_may_be_long() {
         let members = nodes(400);
         let width =
             |lanes| BTreeSet::from_iter(place(&mut LanePlacer::new(members[7], &members, &members), lanes, &[])).len();
-        assert_eq!([32, 128, 256, 512, 1024].map(width), [32, 64, 64, 128, 128]);
-        assert_eq!([bundles(1024, Some(1024), &members), bundles(1024, Some(512), &nodes(100))], [1024; 2]);
+        assert_eq!([4, 16, 32, 128, 256, 512, 1024].map(width), [4, 4, 8, 32, 64, 128, 128]);
+        assert_eq!([bundles(1024, Some(1024), &members), bundles(1024, Some(512), &nodes(16))], [1024; 2]);
+    }
+
+    #[test]
+    fn costly_chunks_get_a_node_for_each_lane() {
+        let members = nodes(400);
+        let width = |millis| {
+            let placer = LanePlacer::new(members[7], &members, &members);
+            BTreeSet::from_iter(place(&mut placer.for_chunks_of(Duration::from_millis(millis)), 32, &[])).len()
+        };
+        assert_eq!([5, 50].map(width), [8, 32]);
+    }
+
+    #[test]
+    fn each_cell_contains_its_coordinator_and_the_cell_of_the_level_below() {
+        let members = nodes(400);
+        for &coordinator in members.iter().step_by(37) {
+            let cell =
+                |lanes| BTreeSet::from_iter(place(&mut LanePlacer::new(coordinator, &members, &members), lanes, &[]));
+            let cells = [4, 8, 16, 32, 64, 128].map(cell);
+            assert!(cells[0].contains(&coordinator) && cells.is_sorted_by(BTreeSet::is_subset));
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use firstlight_model::{Cut, Label, NodeId, Span};
 
-use super::lanes::{LanePlacer, Reluctance};
+use super::lanes::{LanePlacer, Reluctance, cell_size};
 use super::placement::{assign_again, assign_first, assign_to_sequencers, has_few_reducers, whole_maps};
 use super::writer::StateWriter;
 use crate::health::peers::{NARROW_NODES_MAX, Peers};
@@ -105,7 +105,8 @@ pub(super) fn assign_unassigned(
     let levels = spec.scan.levels().iter().take_while(|level| level.ranks.start < limit);
     let (due, later): (Vec<_>, Vec<_>) = levels.partition(|level| horizon.is_none_or(|it| level.ranks.end <= it));
     // Each reducer of a wide round takes in a slice from every mapper, and its coordinator a report. That is work enough.
-    let is_wide = due.last().is_some_and(|level| level.maps.len() > NARROW_NODES_MAX) && peers.is_in_large_cluster();
+    let width = due.last().map_or(0, |level| cell_size(&spec.scan, level, &roster));
+    let is_wide = width as usize > NARROW_NODES_MAX && peers.is_in_large_cluster();
     let spares_reducers = is_wide && has_few_reducers(spec, roster.len());
     let reducers = state.reduce_tasks.iter().map(|task| task.node).filter(|_| spares_reducers);
     let spared = BTreeSet::from_iter(reducers.chain(is_wide.then_some(peers.me())));
@@ -115,7 +116,7 @@ pub(super) fn assign_unassigned(
     // A node sends once for all the levels that are due. Each later level is a task of its own, so that a cut can take
     // the levels that the next horizon turns out to need, and leave the rest.
     let mut sample_tasks = BTreeMap::<(Option<u32>, NodeId), Vec<Span>>::new();
-    let mut placer = LanePlacer::new(peers.me(), &roster, trusted);
+    let mut placer = LanePlacer::new(peers.me(), &roster, trusted).for_chunks_of(mean_chunk_time(peers));
     for level in due.into_iter().rev().chain(later) {
         let rest_of = |map| Span { map, start: state.commit.cut.prefix(map), end: end.prefix(map) };
         let unassigned = level.maps.clone().map(rest_of).collect::<Label>().minus(&assigned);
@@ -132,6 +133,11 @@ pub(super) fn assign_unassigned(
     if horizon.is_none() || limit > spec.scan.sample_len() && trusted.iter().all(|node| in_job.contains(node)) {
         assign_own_blocks(spec, end, &assigned, writer, trusted);
     }
+}
+
+fn mean_chunk_time(peers: &Peers) -> Duration {
+    let chunks: u64 = peers.reports().map(|(_, report)| report.chunks_mapped).sum();
+    peers.reports().map(|(_, report)| report.chunk_time).sum::<Duration>().div_f64(chunks.max(1) as f64)
 }
 
 fn assign_own_blocks(spec: &JobSpec, end: &Cut, assigned: &Label, writer: &mut StateWriter, trusted: &[NodeId]) {

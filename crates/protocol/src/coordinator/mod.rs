@@ -194,6 +194,11 @@ impl Coordinator {
         self.peers.watched()
     }
 
+    /// Whether the job has so many nodes that their reports had better be handled in batches.
+    pub fn is_wide(&self) -> bool {
+        self.peers.is_wide()
+    }
+
     /// A worker's report has arrived.
     pub fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
         self.peers.on_report(now, from, report);

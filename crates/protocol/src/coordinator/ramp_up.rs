@@ -172,6 +172,8 @@ impl RampUp {
             return None;
         }
         let doublings = doublings.max(forecast.min(scan.levels_in_one_round().saturating_sub(levels_read)));
+        // A forecast has no margin, and one that falls short costs a round.
+        let doublings = doublings + u8::from(forecast > 0 && levels_read + doublings < scan.cheap_levels());
         levels_left.iter().take(doublings.into()).next_back().map(|it| it.ranks.end).filter(|&it| it < scan.len())
     }
 }
@@ -181,7 +183,8 @@ pub(super) fn first_horizon(spec: &JobSpec, nodes: usize) -> Option<u32> {
     if spec.blocking || spec.continuous.is_some() {
         None
     } else if spec.opens_with_sample() {
-        Some(spec.scan.first_levels_end()).filter(|&horizon| horizon < spec.scan.len())
+        let end = if spec.is_program { spec.scan.first_levels_end() } else { spec.scan.first_levels_end_of_query() };
+        Some(end).filter(|&horizon| horizon < spec.scan.len())
     } else {
         Some(FIRST_BLOCKS).filter(|&horizon| spares_nodes(horizon, spec, nodes))
     }

@@ -32,7 +32,8 @@ pub struct Timeouts {
     pub starvation: Duration,
     /// No chunk, slice, fetch or partial result counts as slow before this.
     pub straggler: Duration,
-    /// Once half of the nodes have mapped their lanes of a sample, the rest have half this long before others race them.
+    /// Once half of the nodes have mapped their lanes of a sample, the rest have half this long before others race them, or a
+    /// sixth of it in a narrow round.
     pub lane: Duration,
     /// No run of a stage counts as slow before this.
     pub stage: Duration,

@@ -200,3 +200,31 @@ fn an_opening_on_400_nodes_needs_under_half_of_them_and_no_store() {
         assert!(outcome.usable_at.unwrap() < seconds(2), "{:?}", outcome.usable_at);
     }
 }
+
+/// The first estimate is usable.
+fn narrow(calm: Scenario) -> Scenario {
+    Scenario { nodes: 400, chunks: 8192, usable_percent: 0, fetch_time: seconds(10), ..wider(calm) }
+}
+
+#[test]
+fn an_opening_on_400_nodes_stays_in_a_cell_of_four_and_hedges_to_the_next() {
+    let faults = vec![Fault { delay: Duration::ZERO, ..at_the_start(Victim::Seats(2..3), Harm::Slow) }];
+    let calm = run_story_often(2, narrow);
+    let late = run_story_often(2, |calm| Scenario { faults: faults.clone(), ..narrow(calm) });
+    assert!(calm.iter().all(|outcome| outcome.opening.nodes == 4), "{:?}", calm[0].opening);
+    assert!(late.iter().all(|outcome| outcome.opening.nodes <= 8 && outcome.count(Mark::SpeculativeRun) > 0));
+    let [calm, late] = [calm, late].map(|outcomes| longest(&outcomes, |outcome| outcome.usable_at.unwrap()));
+    println!("usable after {calm:.2?}, and {late:.2?} with a late node");
+    assert!(late < calm + seconds(1) / 5);
+}
+
+/// The coordinator's cell is the first 16 nodes, and a quarter of those take half a second for a chunk.
+#[test]
+fn late_nodes_within_a_larger_cell_do_not_set_its_wait() {
+    let job = |calm| Scenario { map_time: Duration::from_millis(5), ..wide(calm) };
+    let faults = vec![at_the_start(Victim::Seats(8..12), Harm::Slow)];
+    let late = run_story_often(4, |calm| Scenario { faults: faults.clone(), ..job(calm) });
+    assert!(late.iter().all(|outcome| outcome.count(Mark::SpeculativeRun) > 0));
+    let wait = longest(&late, |outcome| outcome.usable_at.unwrap());
+    assert!(wait < seconds(1), "{wait:?}");
+}
