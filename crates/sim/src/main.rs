@@ -36,20 +36,22 @@ fn replay(seed: u64) -> bool {
 fn measure_load() -> ExitCode {
     let numbers: Result<Vec<u32>, _> = std::env::args().skip(2).map(|it| it.parse()).collect();
     let load = match numbers.as_deref() {
-        Ok(&[nodes @ 1..=u32::MAX, times @ 1..=u32::MAX, ref rest @ ..]) if rest.len() <= 3 => {
+        Ok(&[nodes @ 1..=u32::MAX, times, ref rest @ ..]) if rest.len() <= 4 => {
             let usual = Load::working_day(nodes, times);
             Load {
                 seed: rest.first().map_or(usual.seed, |&seed| seed.into()),
                 heavy_jobs: rest.get(1).copied().unwrap_or(usual.heavy_jobs),
                 is_sample_cold: rest.get(2) == Some(&1),
+                is_virtual: rest.get(3) == Some(&1),
                 ..usual
             }
         }
         _ => {
-            eprintln!("usage: load NODES TIMES_CAPACITY [SEED [HEAVY_JOBS [1, for a cold sample]]]");
+            eprintln!("usage: load NODES TIMES_CAPACITY [SEED [HEAVY_JOBS [COLD_SAMPLE [VIRTUAL_MACHINES]]]]");
+            eprintln!("the last two are 0 or 1; with TIMES_CAPACITY 0, one job runs alone");
             return ExitCode::from(2);
         }
     };
-    print!("{load:?}\n{}", load.run());
+    print!("{load:?}\n{}", if load.times_capacity == 0 { load.run_alone() } else { load.run() });
     ExitCode::SUCCESS
 }

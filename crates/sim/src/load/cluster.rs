@@ -17,6 +17,9 @@ const LATENCY: Duration = millis(1);
 /// What the kernel and the network threads take of the core, at each end, for one message.
 const MESSAGE_TIME: Duration = Duration::from_micros(100);
 
+/// The same on a virtual machine, whose network is a tunnel.
+const VIRTUAL_MESSAGE_TIME: Duration = Duration::from_micros(150);
+
 pub(super) type Event = Box<dyn FnOnce(&mut Cluster)>;
 
 pub(super) struct Cluster {
@@ -39,6 +42,8 @@ pub(super) struct Machine {
     /// How long work takes here, in percent of its time on the fastest node.
     pub(super) work_percent: u32,
     pub(super) thread: Thread,
+    /// When a virtual machine will have handled the messages that it has now.
+    network_free_at: Time,
     pub(super) waitlist: Waitlist,
     pub(super) jobs: BTreeMap<JobId, JobOnNode>,
 }
@@ -51,6 +56,7 @@ impl Cluster {
         let machine = |&node: &NodeId| Machine {
             work_percent: if node.seat % 50 == 49 { 600 } else { rng.within(100..=200) },
             thread: Thread::new(),
+            network_free_at: Time::ZERO,
             waitlist: Waitlist::default(),
             jobs: BTreeMap::new(),
         };
@@ -95,12 +101,31 @@ impl Cluster {
             return self.after(Duration::ZERO, receive);
         }
         self.waits.messages += 1;
+        if self.load.is_virtual {
+            let sent_after = self.queue_message(from);
+            return self.after(sent_after + LATENCY, move |cluster| {
+                let received_after = cluster.queue_message(to);
+                cluster.after(received_after, receive);
+            });
+        }
         [from, to].into_iter().for_each(|node| self.machine(node).thread.steal(MESSAGE_TIME));
         self.after(LATENCY, receive);
     }
 
+    /// Returns how long `node` takes to send or receive one more message.
+    fn queue_message(&mut self, node: NodeId) -> Duration {
+        let (now, machine) = (self.now, self.machine(node));
+        machine.thread.steal(VIRTUAL_MESSAGE_TIME);
+        machine.network_free_at = machine.network_free_at.max(now) + VIRTUAL_MESSAGE_TIME * machine.work_percent / 100;
+        machine.network_free_at - now
+    }
+
     fn tick(&mut self) {
         self.after(TICK, Cluster::tick);
+        if self.jobs.values().any(RunningJob::waits_with_small_state) {
+            self.waits.ticks_while_queued += self.machines.len() as u64;
+            self.waits.idle_ticks_while_queued += self.machines.iter().filter(|it| !it.thread.is_busy).count() as u64;
+        }
         for node in self.members.clone() {
             self.poll_waitlist(node);
             let jobs = self.tick_workers(node).max(1);

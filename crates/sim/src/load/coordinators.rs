@@ -1,11 +1,12 @@
 //! Drives each job's coordinator, and plays its client.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::{JobId, NodeId};
 use firstlight_protocol::{
-    ClusterView, Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobSpec, Priority, Ticket, Time, Verdict,
+    ClusterView, Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobSpec, Phase, Priority, Ticket, Time, Verdict,
     WaitlistAction,
 };
 
@@ -23,6 +24,8 @@ const BATCH: Duration = millis(2);
 
 /// How long a client takes to cancel, once its estimate is usable.
 const REACTION_TIME: Duration = millis(100);
+/// The same for the analysts of the day on virtual machines.
+const WATCHES_MS: RangeInclusive<u32> = 2000..=12_000;
 
 pub(super) struct RunningJob {
     pub(super) question: Question,
@@ -37,6 +40,10 @@ pub(super) struct RunningJob {
 }
 
 impl RunningJob {
+    pub(super) fn waits_with_small_state(&self) -> bool {
+        self.question != Question::Heavy && self.coordinator.job_state().phase == Phase::Queued
+    }
+
     /// Records the waits that end with the job, or with the run.
     pub(super) fn record_end(&self, now: Time, waits: &mut Waits) {
         let waited = now - self.submitted;
@@ -148,6 +155,7 @@ impl Cluster {
             CoordinatorAction::Finish { commit, .. } => {
                 self.compute(node, Priority::QuickOf(id), FINISH_TIME, move |cluster| cluster.answer(id, &commit));
             }
+            CoordinatorAction::Record(verdict) => *self.waits.verdicts.entry(verdict.reason).or_default() += 1,
             CoordinatorAction::Retire => self.retire(id),
             _ => {}
         }
@@ -163,7 +171,8 @@ impl Cluster {
         {
             self.waits.usable.push(self.now - job.submitted);
             if !runs_on {
-                self.after(REACTION_TIME, move |cluster| cluster.tell_coordinator(id, |it, _| it.cancel()));
+                let watches = if self.load.is_virtual { millis(self.rng.within(WATCHES_MS)) } else { REACTION_TIME };
+                self.after(watches, move |cluster| cluster.tell_coordinator(id, |it, _| it.cancel()));
             }
         }
         self.tell_coordinator(id, |coordinator, now| coordinator.on_finished(now, Ok(verdict)));

@@ -13,7 +13,7 @@ const QUANTUM: Duration = millis(10);
 
 pub(super) struct Thread {
     pub(super) queue: RunQueue<Work>,
-    is_busy: bool,
+    pub(super) is_busy: bool,
     /// What the network has taken of the core, and has yet to delay the thread by.
     stolen: Duration,
 }

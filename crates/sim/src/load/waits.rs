@@ -1,7 +1,10 @@
 //! What the clients of a loaded cluster saw.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
+
+use firstlight_protocol::Reason;
 
 /// The waits in one run, each list sorted. A wait that had not ended counts up to the end of the run.
 #[derive(Debug, Default)]
@@ -22,6 +25,12 @@ pub struct Waits {
     pub heavy_finished: u32,
     /// How many messages the nodes sent.
     pub messages: u64,
+    /// How often jobs took or repeated a node's work, by their reason.
+    pub verdicts: BTreeMap<Reason, u32>,
+    /// The ticks, over all nodes, at which a job with small state was queued.
+    pub ticks_while_queued: u64,
+    /// Those of them at which the node was idle.
+    pub idle_ticks_while_queued: u64,
 }
 
 impl Waits {
@@ -42,7 +51,7 @@ impl Waits {
 
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Waits { usable, lookups, exact, refreshes, heavy_refreshes, exact_finished, heavy_finished, messages } =
+        let Waits { usable, lookups, exact, refreshes, heavy_refreshes, exact_finished, heavy_finished, messages, .. } =
             self;
         let names = ["usable", "lookup", "exact", "refresh", "heavy's"];
         for (name, waits) in names.into_iter().zip([usable, lookups, exact, refreshes, heavy_refreshes]) {
@@ -53,6 +62,8 @@ impl fmt::Display for Waits {
                 waits.len()
             )?;
         }
-        writeln!(f, "finished: {exact_finished} exact, {heavy_finished} heavy; {messages} messages")
+        writeln!(f, "finished: {exact_finished} exact, {heavy_finished} heavy; {messages} messages")?;
+        let (idle, ticks) = (self.idle_ticks_while_queued, self.ticks_while_queued);
+        writeln!(f, "idle while a light job was queued: {idle} of {ticks} ticks; verdicts: {:?}", self.verdicts)
     }
 }

@@ -18,6 +18,9 @@ const ANALYSTS: u32 = 80;
 /// With this mean time between questions, the slowest nodes can just keep up if there are no heavy jobs.
 const GAP_AT_CAPACITY: Duration = millis(375);
 
+/// The measured scan took 0.04 s of each machine.
+const VIRTUAL_SCAN_SPEEDUP: u32 = 8;
+
 /// A cluster, and open-loop arrivals: no question waits for an earlier one.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
@@ -31,6 +34,9 @@ pub struct Load {
     pub heavy_jobs: u32,
     /// Whether the sample's columns must be decoded at every read, as when jobs' state has emptied the cache.
     pub is_sample_cold: bool,
+    /// Whether the costs are those measured on 400 virtual machines: a scan is quick, and messages queue for the core. Analysts
+    /// then watch for some seconds after a usable estimate, as they did there.
+    pub is_virtual: bool,
     /// How long questions arrive. Halfway through, every analyst asks at once.
     pub lasts: Duration,
 }
@@ -49,7 +55,15 @@ pub(super) enum Question {
 impl Load {
     /// Half a minute of 80 analysts, beside four heavy jobs.
     pub fn working_day(nodes: u32, times_capacity: u32) -> Load {
-        Load { seed: 1, nodes, times_capacity, heavy_jobs: 4, is_sample_cold: false, lasts: millis(30_000) }
+        let (is_sample_cold, is_virtual) = (false, false);
+        Load { seed: 1, nodes, times_capacity, heavy_jobs: 4, is_sample_cold, is_virtual, lasts: millis(30_000) }
+    }
+
+    /// Runs one aggregate to its exact answer, on the idle cluster.
+    pub fn run_alone(self) -> Waits {
+        let mut cluster = Cluster::new(self);
+        cluster.submit(Question::Estimate { chunks: 16, runs_on: true }, 0);
+        cluster.run_until(self.lasts)
     }
 
     /// Runs the arrivals, and half as long again.
@@ -101,13 +115,14 @@ impl Load {
     /// The time to map `chunk` on the fastest node.
     pub(super) fn map_time(&self, question: Question, chunk: Chunk) -> Duration {
         let is_of_sample = chunk.block >= CHUNKS_PER_NODE * self.nodes;
-        millis(match question {
+        let time = millis(match question {
             Question::Estimate { .. } if is_of_sample && self.is_sample_cold => 25,
             Question::Estimate { .. } if is_of_sample => 8,
             Question::Estimate { .. } => 3,
             Question::Lookup => 1,
             Question::Heavy => 40,
-        })
+        });
+        if self.is_virtual && question != Question::Heavy { time / VIRTUAL_SCAN_SPEEDUP } else { time }
     }
 }
 
