@@ -21,6 +21,17 @@ fn four_times_the_capacity_delays_neither_openings_nor_refreshes() {
 }
 
 #[test]
+fn every_job_is_refreshed_in_time_and_heavy_ones_too() {
+    let loads = [(16, 1, 2), (16, 1, 5), (100, 4, 2)];
+    loads.into_par_iter().for_each(|(nodes, times, seed)| {
+        let waits = Load { seed, ..Load::working_day(nodes, times) }.run();
+        for gaps in [&waits.refreshes, &waits.heavy_refreshes] {
+            assert!(gaps.last().is_some_and(|&gap| gap < REFRESH_MAX), "load {nodes} {times} {seed}\n{waits}");
+        }
+    });
+}
+
+#[test]
 fn a_queued_job_is_refreshed_on_its_few_nodes_and_finishes_once_its_turn_comes() {
     let queued = Duration::ZERO..Duration::from_secs(60);
     let job = Scenario {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use firstlight_model::{JobId, NodeId};
 use firstlight_protocol::{
-    ClusterView, Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobSpec, Phase, Priority, Ticket, Time, Verdict,
-    WaitlistAction,
+    ClusterView, Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobSpec, Phase, Priority, Ticket, Time,
+    Verdict, WaitlistAction,
 };
 
 use super::Waits;

@@ -51,8 +51,9 @@ impl Waits {
 
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Waits { usable, lookups, exact, refreshes, heavy_refreshes, exact_finished, heavy_finished, messages, .. } =
-            self;
+        let Waits {
+            usable, lookups, exact, refreshes, heavy_refreshes, exact_finished, heavy_finished, messages, ..
+        } = self;
         let names = ["usable", "lookup", "exact", "refresh", "heavy's"];
         for (name, waits) in names.into_iter().zip([usable, lookups, exact, refreshes, heavy_refreshes]) {
             let [median, p99, longest] = [50, 99, 100].map(|it| Waits::percentile(waits, it).as_secs_f64());
