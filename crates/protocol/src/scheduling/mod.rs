@@ -7,11 +7,12 @@
 //! | --- | --- | --- |
 //! | `coordinator::admission` | a job | its [`Phase`], and its forecast of cost |
 //! | `places`, `waitlist` | the cluster | which jobs finish now, and when a submit is refused |
-//! | `classes`, `entry`, `seniority`, `tasks`, `run_queue` | a node | what the next free thread runs |
+//! | `classes`, `entry`, `seniority`, `advances`, `tasks`, `run_queue` | a node | what the next free thread runs |
 //! | `pressure` | a node | whether it is overloaded |
 //!
 //! Invariant: all of this affects only speed. `docs/operations.md` states the policy for operators.
 
+mod advances;
 mod classes;
 mod entry;
 mod places;
