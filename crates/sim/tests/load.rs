@@ -32,6 +32,12 @@ fn every_job_is_refreshed_in_time_and_heavy_ones_too() {
 }
 
 #[test]
+fn a_brief_scan_costs_each_node_one_parcel_and_few_other_messages() {
+    let waits = Load { is_virtual: true, ..Load::working_day(100, 0) }.run_alone();
+    assert!(waits.exact_finished == 1 && waits.messages < 6 * 100, "{waits}");
+}
+
+#[test]
 fn a_queued_job_is_refreshed_on_its_few_nodes_and_finishes_once_its_turn_comes() {
     let queued = Duration::ZERO..Duration::from_secs(60);
     let job = Scenario {

@@ -90,6 +90,11 @@ impl Admission {
         self.need
     }
 
+    /// Whether the job has small state, and needs less than a period for the rest of its scan.
+    pub(super) fn ends_before_a_refresh(&self) -> bool {
+        self.need.is_some_and(|need| need.state_bytes == 0 && need.work_left < self.spec.every)
+    }
+
     pub(super) fn on_cluster_memory(&mut self, state_bytes: u64) {
         self.opening_bytes_max = state_bytes / OPENING_MEMORY_PARTS;
     }

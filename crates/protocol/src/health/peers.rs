@@ -51,7 +51,7 @@ struct Peer {
     last_sent: (u64, Time),
     /// The oldest revision that the node has been sent and has not confirmed, and when that was.
     unconfirmed: Option<(u64, Time)>,
-    /// Whether the node was last told that it has nothing to map or reduce.
+    /// Whether the node has nothing to map or reduce, by the last revision that it was due.
     is_without_tasks: bool,
     has_lost_a_race: bool,
     exclusions: u32,
@@ -317,6 +317,11 @@ impl Peers {
         peer.last_sent = (revision, now);
         peer.is_without_tasks = !has_tasks;
         peer.unconfirmed.get_or_insert((revision, now));
+    }
+
+    /// `node` is not sent a revision that holds no news for it.
+    pub(crate) fn on_passed_over(&mut self, node: NodeId, has_tasks: bool) {
+        self.peers.entry(node).and_modify(|peer| peer.is_without_tasks = !has_tasks);
     }
 
     /// Whether the job has so many nodes that a message for each is a burden on its coordinator.
