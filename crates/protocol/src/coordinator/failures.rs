@@ -1,7 +1,7 @@
 //! Retrying the tasks that workers report as failed, within a bound.
 //!
 //! A permanent failure ends the job. A transient one excludes its node for a while, and the task is given to another.
-//! A store's outage is retried without that bound.
+//! A store's outage is retried without that bound, and a read that fails of one costs its node no reducer.
 //!
 //! The bound is on the tries of one map or partition, and not on the job's failures, which grow with the cluster. So a
 //! job fails only of a fault that follows its work from node to node.
@@ -68,7 +68,9 @@ impl TaskFailures {
             match failure {
                 Failure::Permanent(why) => return Err(why),
                 // The node may be alone in not reaching the store, but if it is not, it must soon be trusted again.
-                Failure::Outage(_) => peers.exclude_briefly(now, node, Reason::TaskFailed),
+                Failure::Outage(_) => {
+                    peers.exclude_briefly(now, node, Reason::TaskFailed, matches!(task, Task::MapTask(_)))
+                }
                 Failure::Transient(why) | Failure::Damaged(why) if is_out_of_tries => {
                     return Err(format!("gave up after {TRIES_MAX} tries: {why}"));
                 }
@@ -126,11 +128,11 @@ fn work_on(state: &JobState, node: NodeId) -> impl Iterator<Item = (Task, Work)>
 
 #[cfg(test)]
 mod tests {
-    use firstlight_model::Span;
+    use firstlight_model::{Scan, Span};
 
     use super::*;
     use crate::coordinator::fixtures::{at, batch_spec, node, peers, stored_writer};
-    use crate::{MapPurpose, Report};
+    use crate::{Coordinator, CoordinatorStart, JobSpec, MapPurpose, Report};
 
     #[test]
     fn a_failed_task_is_retried_elsewhere_and_counted_once() {
@@ -147,6 +149,38 @@ mod tests {
         }
         assert_ne!(writer.state().reduce_tasks[1].node, node(1));
         assert_eq!(writer.state().task_failures, 1);
+    }
+
+    #[test]
+    fn a_read_that_meets_an_outage_moves_its_nodes_maps_and_not_its_reducers() {
+        let tasks_left_after = |failure| {
+            let (members, health) = ([0, 1, 2].map(node), Default::default());
+            let start = CoordinatorStart {
+                me: node(0),
+                members: &members,
+                health,
+                is_submitter: true,
+                stored: None,
+                takeover_reason: None,
+            };
+            let spec = JobSpec { scan: Scan::new(1, 6, 0..60), reducers: 3, ..batch_spec() };
+            let mut coordinator = Coordinator::new(at(0), spec.into(), start);
+            coordinator.poll(at(0));
+            coordinator.on_stored();
+            let failed = coordinator.job_state().map_tasks.iter().find(|task| task.node == node(1)).unwrap();
+            let task_failures = vec![TaskFailure { task: Task::MapTask(failed.id), failure }];
+            coordinator.on_report(
+                at(1),
+                node(1),
+                Report { number: 1, revision: 1, task_failures, ..Report::default() },
+            );
+            coordinator.poll(at(2));
+            let tasks = Vec::from_iter(work_on(coordinator.job_state(), node(1)).map(|(task, _)| task));
+            let reducers = tasks.iter().filter(|task| matches!(task, Task::ReduceTask(_))).count();
+            (tasks.len() - reducers, reducers)
+        };
+        assert_eq!(tasks_left_after(Failure::Outage("timed out".to_owned())), (0, 1));
+        assert_eq!(tasks_left_after(Failure::Transient("disk full".to_owned())), (0, 0));
     }
 
     #[test]

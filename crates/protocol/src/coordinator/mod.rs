@@ -451,7 +451,8 @@ impl Coordinator {
             writer.edit().reduce_tasks =
                 placement::first_reduce_tasks(spec, peers.me(), &trusted, |node| peers.health().load(node));
         }
-        let why = |task: &ReduceTask| is_distrusted(task.node).then(|| peers.reason_against(now, task.node));
+        let loses_reducers = |node| is_distrusted(node) && !peers.keeps_reducers(now, node);
+        let why = |task: &ReduceTask| loses_reducers(task.node).then(|| peers.reason_against(now, task.node));
         recovery.move_reduce_tasks(now, writer, peers, &trusted, why);
         let mappers = writer.state().map_tasks.iter().map(|task| task.node);
         for node in mappers.filter(|&node| is_distrusted(node)).collect::<BTreeSet<_>>() {

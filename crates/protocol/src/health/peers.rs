@@ -57,6 +57,8 @@ struct Peer {
     exclusions: u32,
     /// Until when the node is given no work, and why.
     exclusion: Option<(Time, Reason)>,
+    /// Whether that exclusion is only from mapping.
+    keeps_reducers: bool,
 }
 
 impl Peers {
@@ -396,6 +398,7 @@ impl Peers {
         if self.heard(now).all(|(&other, peer)| other == node || peer.is_excluded(now)) {
             self.peers.values_mut().for_each(|peer| peer.exclusion = None);
         }
+        self.peers.entry(node).and_modify(|peer| peer.keeps_reducers = false);
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.is_excluded(now)) {
             let length = self.health.timeouts().exclusion * 2u32.pow(peer.exclusions.min(8));
             peer.exclusion = Some((now + length, reason));
@@ -404,10 +407,19 @@ impl Peers {
     }
 
     /// Like [`Peers::exclude`], for a cause that is probably not the node's. It does not lengthen the next exclusion.
-    pub(crate) fn exclude_briefly(&mut self, now: Time, node: NodeId, reason: Reason) {
-        let exclusions = self.peers.get(&node).map_or(0, |peer| peer.exclusions);
+    ///
+    /// If `only_mapping` has failed, the node keeps its reducers. Rebuilding them would ask more of a store that is already slow.
+    pub(crate) fn exclude_briefly(&mut self, now: Time, node: NodeId, reason: Reason, only_mapping: bool) {
+        let Some(peer) = self.peers.get(&node) else { return };
+        let kept = (peer.exclusions, only_mapping && (peer.keeps_reducers || !peer.is_excluded(now)));
         self.exclude(now, node, reason);
-        self.peers.entry(node).and_modify(|peer| peer.exclusions = exclusions);
+        self.peers.entry(node).and_modify(|peer| (peer.exclusions, peer.keeps_reducers) = kept);
+    }
+
+    /// Whether all that is held against `node` is that it could not read its chunks.
+    pub(crate) fn keeps_reducers(&self, now: Time, node: NodeId) -> bool {
+        let keeps = |peer: &Peer| peer.keeps_reducers && !self.is_dead(now, node, peer);
+        self.peers.get(&node).is_some_and(keeps) && !self.is_leaving(node)
     }
 
     /// The nodes that hold leases and yet are doubted as `is_silent` says, if they are most of those in the job.
