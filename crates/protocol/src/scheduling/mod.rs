@@ -1,7 +1,7 @@
 //! Which work goes first: the whole policy, for the node and the simulator alike.
 //!
 //! A job *opens* until its estimate is usable, or to its end if it is short. Opening goes first on every node. The rest of
-//! its scan is *finishing*. A job is *queued* only while others hold the memory, or give the nodes seconds of work.
+//! its scan is *finishing*. A job is *queued* only while others hold the memory, or give the nodes a second of work.
 //!
 //! | Module | Scope | Decides |
 //! | --- | --- | --- |

@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 
 /// A job waits only behind this much of the whole cluster's time, so only while the nodes have plenty to do. More would
 /// finish no sooner, and each wide job costs every node messages and refreshes.
-const BACKLOG: Duration = Duration::from_secs(2);
+const BACKLOG: Duration = Duration::from_secs(1);
 
 /// No job counts for more of the backlog than this, or nodes would idle while it waits for a straggler or a store. One with
 /// large state always counts in full, since most of its cost comes after its chunks.
-const JOB_BACKLOG_MAX: Duration = Duration::from_millis(500);
+const JOB_BACKLOG_MAX: Duration = Duration::from_millis(250);
 
 /// A job may go ahead although its state does not fit, if it is this many times shorter than all that hold the memory.
 /// Their state then spills for a while, which costs less than its waiting for them.
@@ -145,9 +145,9 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn brief_jobs_wait_only_behind_seconds_of_work() {
+    fn brief_jobs_wait_only_behind_a_second_of_work() {
         let brief = ("ann", Need { work_left: Duration::from_millis(40), ..Need::default() });
-        assert_eq!(places_of(&[brief; 52]), [[0; 50].as_slice(), &[1, 2]].concat());
+        assert_eq!(places_of(&[brief; 27]), [[0; 25].as_slice(), &[1, 2]].concat());
         let long = ["a", "b", "c", "d"].map(|user| (user, needing(100)));
         assert_eq!(places_of(&[long.as_slice(), &[brief; 10]].concat()), [0; 14]);
     }
