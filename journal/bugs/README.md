@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 77 | 3 |
 | Wrong answers | 315 | 29 |
-| Crashes and hangs | 77 | 17 |
+| Crashes and hangs | 78 | 16 |
 | Security | 26 | 5 |
 | Other broken promises | 187 | 61 |
-| **All** | 682 | 115 |
+| **All** | 683 | 114 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -488,7 +488,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query waits for a sample that is out of reach, though its table is at hand](jobs-query-waits-for-its-sample.md) | fixed | batch 7 |
 | [A submit whose plan etcd refuses counts as a running job for an hour](jobs-refused-plan-keeps-its-slot.md) | fixed | protocol (by reading) |
 | [On busy cores, a job with large state that loses its only reducer is silent for minutes](jobs-silent-after-losing-a-reducer.md) | **open** | new, in `6bb287f8` |
-| [A failed read of a slow store moves its node's reducers, which loads the store more](jobs-slow-store-feeds-on-itself.md) | **open** | new, in `6bb287f8` |
+| [A failed read of a slow store moved its node's reducers, which loaded the store more](jobs-slow-store-feeds-on-itself.md) | fixed | new, in `6bb287f8` |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
 | [An idle PostgreSQL session keeps a finished job's memory, and other queries wait an hour for it](memory-ended-job-keeps-its-program.md) | fixed | new, in `6bb287f8` |
