@@ -19,6 +19,7 @@ class Benchmark:
 
 BENCHMARKS = {
     "rush": Benchmark("rush", "80 different queries sent at once: the number that matters most"),
+    "day": Benchmark("scale.fleet", "where the time goes: jobs alone, then a day of up to 8,000 users, on any cluster"),
     "cost": Benchmark("cost", "the CPU for each row behind a usable estimate and an exact answer, on two tables"),
     "reference": Benchmark("reference", "each reference query alone, beside DuckDB"),
     "peers": Benchmark("peers", "the CPU for exact answers, beside DuckDB and ClickHouse", ("install-clickhouse",)),
@@ -29,7 +30,6 @@ BENCHMARKS = {
     "ids": Benchmark("ids", "distinct counts, self-joins, windows and lookups by id, from the samples of ids"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
-    "busy-day": Benchmark("busy_day", "80 or 800 analysts beside heavy jobs, with an exact lookup every second"),
     "saturation": Benchmark("saturation", "arrivals at one, two and four times what the cluster can finish"),
     "everyday": Benchmark("everyday", "queries, saved tables, a program and ingest, on a small table and a large one"),
     "interfaces": Benchmark("interfaces", "a small result, an estimate and a million rows, through each interface"),

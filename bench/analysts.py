@@ -37,8 +37,8 @@ class Day:
     def rush_times_s(self) -> list[float]:
         return [self.length_s * (rush + 0.5) / self.rushes for rush in range(self.rushes)]
 
-    def is_in_rush(self, ask: Ask) -> bool:
-        return any(0 <= ask.at_s - rush_s <= RUSH_SPREAD_S for rush_s in self.rush_times_s())
+    def is_in_rush(self, at_s: float) -> bool:
+        return any(0 <= at_s - rush_s <= RUSH_SPREAD_S for rush_s in self.rush_times_s())
 
 
 def add_day_options(parser: argparse.ArgumentParser, seconds: float = 60, rushes: int = 1, heavy: int = 2) -> None:
@@ -56,7 +56,7 @@ def day_of(options: argparse.Namespace) -> Day:
 
 def script(random: Random, day: Day, apis: list[Api], truth_of: Callable[[Query], Truth]) -> list[Analyst]:
     """Plans every analyst's queries. No two are the same, and each analyst starts at a different node."""
-    times_s = [_ask_times_s(random, day) for _ in range(day.analysts)]
+    times_s = [ask_times_s(random, day) for _ in range(day.analysts)]
     queries = iter(questions(random, sum(map(len, times_s))))
 
     def ask(at_s: float) -> Ask:
@@ -66,7 +66,7 @@ def script(random: Random, day: Day, apis: list[Api], truth_of: Callable[[Query]
     return [Analyst(apis[n:] + apis[:n], list(map(ask, times))) for n, times in zip(firsts, times_s, strict=True)]
 
 
-def _ask_times_s(random: Random, day: Day) -> list[float]:
+def ask_times_s(random: Random, day: Day) -> list[float]:
     times_s, at_s = [rush_s + random.uniform(0, RUSH_SPREAD_S) for rush_s in day.rush_times_s()], 0.0
     while (at_s := at_s + random.expovariate(1 / day.think_s)) < day.length_s:
         times_s.append(at_s)
@@ -111,8 +111,8 @@ def report(judge: Judge, day: Day, played: list[Played], heavy: list[tuple[Query
     waits_s = {
         "a first estimate": [outcome.first_s for outcome in outcomes],
         "a usable one": [outcome.usable_s for outcome in outcomes],
-        "  asked in a rush": [outcome.usable_s for it, outcome in pairs if day.is_in_rush(it.ask)],
-        "  at other times": [outcome.usable_s for it, outcome in pairs if not day.is_in_rush(it.ask)],
+        "  asked in a rush": [outcome.usable_s for it, outcome in pairs if day.is_in_rush(it.ask.at_s)],
+        "  at other times": [outcome.usable_s for it, outcome in pairs if not day.is_in_rush(it.ask.at_s)],
         "the exact answer": [outcome.exact_s for it, outcome in pairs if it.ask.habit == "waits"],
         "a refresh, at worst": [longest_gap_s(it.recording) for it in played if it.ask.habit != "vanishes"],
         "a stop": [it.recording.waits_s[-1] - it.cancelled_s for it in played if it.cancelled_s is not None],

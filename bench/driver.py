@@ -7,10 +7,11 @@ no later query and cannot hide the queue behind it (no coordinated omission).
 import math
 import multiprocessing
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
 from contextlib import closing
 from dataclasses import dataclass, field, replace
-from http.client import HTTPException
+from http.client import HTTPException, HTTPResponse
 from typing import Literal
 
 from support.accuracy import Truth
@@ -29,6 +30,8 @@ GIVE_UP_S = 600
 RETRY_AFTER_S = 1
 # A job that outlives its analyst's patience by this much is reported.
 HUNG_AFTER_S = 40
+# A user who leaves waits this long for the cancelled job's last event.
+LEAVING_S = 10
 
 Habit = Literal["waits", "stops", "vanishes"]
 """Whether the analyst waits for the exact answer, or cancels or disconnects once an estimate is usable."""
@@ -42,6 +45,10 @@ class Ask:
     options: dict = field(default_factory=dict)
     patience_s: float = math.inf
     """After this long, the analyst cancels the job at its next event."""
+    watch_s: float = 0
+    """How long an analyst who stops goes on watching after a usable estimate."""
+    leave_at_s: float = math.inf
+    """When the user cancels the job, or gives up submitting it, on the clock of `at_s`."""
 
 
 @dataclass(frozen=True)
@@ -79,21 +86,23 @@ class StartBarrier:
 _starting_line: StartBarrier
 
 
-def play(analysts: list[Analyst], not_before: float = 0) -> tuple[list[Played], float]:
+def play(analysts: list[Analyst], not_before: float = 0, processes: int | None = None) -> tuple[list[Played], float]:
     """Runs the script with a process for each analyst, so that none waits for the GIL. Also returns their CPU time.
 
-    `not_before` is the earliest start, on the monotonic clock.
+    `not_before` is the earliest start, on the monotonic clock. Thousands of analysts must share fewer `processes`.
     """
+    size = math.ceil(len(analysts) / (processes or len(analysts)))
+    teams = [analysts[first : first + size] for first in range(0, len(analysts), size)]
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["bench.driver"])
-    starting_line = StartBarrier(context, len(analysts), not_before)
+    starting_line = StartBarrier(context, len(teams), not_before)
     # This pool fails if one of its processes dies, where `multiprocessing.Pool` would wait for ever.
-    with ProcessPoolExecutor(len(analysts), context, _take_place, (starting_line,)) as pool:
-        parts = list(pool.map(_play_part, analysts))
+    with ProcessPoolExecutor(len(teams), context, _take_place, (starting_line,)) as pool:
+        parts = list(pool.map(_play_part, teams))
     played = [
         Played(ask, *heard)
-        for analyst, (part, _) in zip(analysts, parts, strict=True)
-        for ask, heard in zip(analyst.asks, part, strict=True)
+        for team, (part, _) in zip(teams, parts, strict=True)
+        for ask, heard in zip((ask for analyst in team for ask in analyst.asks), part, strict=True)
     ]
     return played, sum(cpu_s for _, cpu_s in parts)
 
@@ -103,9 +112,9 @@ def _take_place(starting_line: StartBarrier) -> None:
     _starting_line = starting_line
 
 
-def _play_part(analyst: Analyst) -> tuple[list[tuple[Recording, float | None, float]], float]:
+def _play_part(team: list[Analyst]) -> tuple[list[tuple[Recording, float | None, float]], float]:
     start, cpu_before_s = _starting_line.wait(), time.process_time()
-    conversations, held = [Conversation(analyst.apis, ask, start) for ask in analyst.asks], {}
+    conversations, held = [Conversation(analyst.apis, ask, start) for analyst in team for ask in analyst.asks], {}
     # An ask gets a thread only once it is due. A long script has more asks than the system allows threads.
     with ThreadPoolExecutor(max(1, len(conversations))) as threads:
         for conversation in sorted(conversations, key=lambda it: it.submitted):
@@ -123,6 +132,18 @@ def _report_hung_jobs(held: dict["Conversation", Future]) -> None:
             print(f"A job has not ended: {[line[:200] for line in lines[:1] + lines[-1:]]}", flush=True)
 
 
+@dataclass(frozen=True)
+class _TickingReply:
+    """Calls `tick` before each read. A node sends a space twice a second, so it is called while a job is silent too."""
+
+    reply: HTTPResponse
+    tick: Callable[[], None]
+
+    def read1(self, size: int) -> bytes:
+        self.tick()
+        return self.reply.read1(size)
+
+
 class Conversation:
     """One query, from its submit to its end, failing over between nodes as needed."""
 
@@ -133,11 +154,15 @@ class Conversation:
         self.recording = Recording([], [])
         self.is_satisfied = ask.habit == "waits"
         self.cancelled_s: float | None = None
+        self.cancel_due_s = ask.leave_at_s - ask.at_s
+        self.give_up_s = min(GIVE_UP_S, self.cancel_due_s + LEAVING_S)
         self.tries = 0
 
     def hold(self) -> tuple[Recording, float | None, float]:
         time.sleep(max(0.0, self.submitted - time.monotonic()))
-        while not self._has_ended() and self._waited_s() < GIVE_UP_S:
+        while not self._has_ended() and self._waited_s() < self.give_up_s:
+            if not self.recording.lines and self._waited_s() > self.cancel_due_s:
+                break
             try:
                 self._listen(self.apis[0])
             except RefusedError as refusal:
@@ -156,7 +181,7 @@ class Conversation:
         return self.recording, self.cancelled_s, self.submitted
 
     def _listen(self, api: Api) -> None:
-        with self._open(api) as reply, closing(lines_of(reply)) as lines:
+        with self._open(api) as reply, closing(lines_of(_TickingReply(reply, lambda: self._tick(api)))) as lines:
             for line in lines:
                 if self.recording.lines and line.startswith(b'{"type":"started"'):
                     continue
@@ -169,13 +194,22 @@ class Conversation:
                     continue
                 self.is_satisfied = self.ask.truth.usable(event)
                 if self.is_satisfied and self.ask.habit == "stops":
-                    self.cancelled_s = self._waited_s()
-                    api.cancel(event["job"])
+                    self.cancel_due_s = min(self.cancel_due_s, self._waited_s() + self.ask.watch_s)
+                    self._tick(api)
                 elif self.is_satisfied:
                     # The job outlives its client, which reconnects later to check the answer.
                     break
         if self.ask.habit == "vanishes" and self.is_satisfied and not self._has_ended():
             time.sleep(SILENCE_S)
+
+    def _tick(self, api: Api) -> None:
+        """Cancels the job once that is due. A cancel that fails is sent again, through the next node."""
+        if self._waited_s() > self.ask.leave_at_s - self.ask.at_s + LEAVING_S:
+            raise TimeoutError("the user has left")
+        if self._waited_s() >= self.cancel_due_s and self.recording.lines and not self._has_ended():
+            self.cancelled_s = self.cancelled_s or self._waited_s()
+            api.cancel(parse_event(self.recording.lines[0])["job"])
+            self.cancel_due_s = math.inf
 
     def _open(self, api: Api):
         self.tries += 1

@@ -51,7 +51,7 @@ def questions(random: Random, count: int) -> list[Query]:
 
 def heavy_question(random: Random) -> Query:
     """A query that reads most of the log, has large state, and is of no use until it is exact."""
-    period = _period(random, random.choice([14, 21, 30]))
+    period = recent_period(random, random.choice([14, 21, 30]))
     if random.random() < 0.5:
         key = random.choice(["depot", "service"])
         sql = f"SELECT {key}, count(DISTINCT customer_id) AS customers FROM scans s WHERE {period} GROUP BY {key}"
@@ -61,7 +61,7 @@ def heavy_question(random: Random) -> Query:
 
 def scans_by_shipment(random: Random, span_days: int) -> Query:
     """The heavy question that is a grouping of a grouping."""
-    return _scans_by_shipment(_period(random, span_days))
+    return _scans_by_shipment(recent_period(random, span_days))
 
 
 def _scans_by_shipment(period: str) -> Query:
@@ -76,7 +76,7 @@ def _deck(random: Random, cards: Sequence) -> Iterator:
 
 def _question(random: Random, name: str, keys: tuple[str, ...], span_days: int) -> Query:
     top = bool({"customer_id", "scanner_id"} & set(keys))
-    filters = [_period(random, span_days), *random.sample(_filters(random), random.choice([0, 1, 1]))]
+    filters = [recent_period(random, span_days), *random.sample(_filters(random), random.choice([0, 1, 1]))]
     aggregates = ["count(*) AS n", *random.sample(_aggregates(random), random.choice([1, 1, 2]))]
     if "event" not in keys and random.random() < 0.5:
         filters.append("s.event = 'delivered'")
@@ -97,7 +97,7 @@ def _question(random: Random, name: str, keys: tuple[str, ...], span_days: int) 
     return Query(name, "topk" if top else "estimate", keys, " ".join(clauses))
 
 
-def _period(random: Random, span_days: int) -> str:
+def recent_period(random: Random, span_days: int) -> str:
     span = timedelta(days=span_days) - timedelta(minutes=random.randrange(180))
     age = timedelta(minutes=round(random.expovariate(1 / MEAN_AGE_DAYS) * 24 * 60))
     start = max(LOG_START, LOG_END - age - span)

@@ -1,1 +1,1 @@
-"""Benchmarks of hundreds of nodes: `crowd` on one machine, and `fleet` on many. docs/performance.md says how."""
+"""Benchmarks of hundreds of nodes: `crowd` on one machine, and `fleet` on any number. See docs/performance.md."""

@@ -15,6 +15,7 @@ from support.windows import REQUEST_ERRORS
 ETCD_COUNTERS = {
     "cores": "process_cpu_seconds_total",
     "writes/s": "etcd_mvcc_put_total",
+    "reads/s": "etcd_mvcc_range_total",
     "bytes in/s": "etcd_network_client_grpc_received_bytes_total",
     "bytes out/s": "etcd_network_client_grpc_sent_bytes_total",
     "watch events/s": "etcd_debugging_mvcc_events_total",

@@ -1,28 +1,26 @@
 """DuckDB as the oracle for a table that no one machine could read.
 
-Each machine runs this module on the files that it generated, and keeps partial aggregates. `Merger` adds those up.
-A machine needs nothing but this file, DuckDB and the list that `fleet questions` prints.
+Each machine computes partial results over the files that it generated, and `Merger` adds those up.
 """
 
-import argparse
-import json
+import hashlib
 import re
 from dataclasses import dataclass
 from pathlib import Path
 
 import duckdb
 
+from bench.scale.ids import number_of
+from bench.scale.workload import LOOKED_UP, SMALL_DEPOTS
+
 CALL = re.compile(r"\b(count|sum|avg|stddev_samp)\(([^()]*)\)( FILTER \([^()]*\))?")
 CLAUSES = re.compile(r"SELECT (.*?) (FROM scans.*?)(?: GROUP BY (.*?))?( ORDER BY .*)?")
 # The busiest customers and scanners have the lowest numbers. Should a top row lie beyond this, its check would fail.
 TOP_KEY_MAX = 6000
-FIRST_ROWS = re.compile(r"SELECT [\w, ]+ FROM scans WHERE .*( ORDER BY [\d, ]+ LIMIT \d+)")
+LOOKUP = re.compile(r".* WHERE customer_id = \d+ .*")
+CUSTOMERS_AT_DEPOT = re.compile(r".*count\(DISTINCT customer_id\).* WHERE depot = .*")
 SCANS_BY_SHIPMENT = re.compile(r"SELECT scans, count\(\*\) AS n FROM \(.* (FROM scans .*) GROUP BY shipment_id\) .*")
-# The generator multiplies a shipment's number by a step, modulo a prime. This undoes that, for any id below the prime.
-ID_STEP, ID_PRIME = 48_271, 999_999_999_989
-SHIPMENT_NUMBER = (
-    f"(shipment_id + shipment_id % {ID_STEP} * {pow(-ID_PRIME, -1, ID_STEP)} % {ID_STEP} * {ID_PRIME}) // {ID_STEP}"
-)
+SHIPMENTS = re.compile(r"SELECT count\(DISTINCT shipment_id\) AS shipments (FROM scans .*)")
 
 
 @dataclass(frozen=True)
@@ -34,11 +32,22 @@ class SplitQuery:
 
     @staticmethod
     def of(sql: str) -> "SplitQuery":
-        if lookup := FIRST_ROWS.fullmatch(sql):
-            return SplitQuery(sql, f"SELECT * FROM partials{lookup[1]}")
+        if LOOKUP.fullmatch(sql):
+            customers = f"customer_id BETWEEN {LOOKED_UP[0]} AND {LOOKED_UP[-1]}"
+            return SplitQuery._over_rows(sql, "customer_id, shipment_id, scan_time, charge", customers)
+        if CUSTOMERS_AT_DEPOT.fullmatch(sql):
+            return SplitQuery._over_rows(sql, "depot, service, customer_id, scan_time", f"depot >= '{SMALL_DEPOTS[0]}'")
+        if distinct := SHIPMENTS.fullmatch(sql):
+            whole = SplitQuery._of_scans_by_shipment(distinct[1])
+            return SplitQuery(whole.partial, f"SELECT coalesce(sum(n), 0)::BIGINT AS shipments FROM ({whole.merge})")
         if heavy := SCANS_BY_SHIPMENT.fullmatch(sql):
             return SplitQuery._of_scans_by_shipment(heavy[1])
         return SplitQuery._of_aggregation(sql)
+
+    @staticmethod
+    def _over_rows(sql: str, columns: str, condition: str) -> "SplitQuery":
+        """For queries that match so few rows that those can be gathered, once for all the queries of a kind."""
+        return SplitQuery(f"SELECT {columns} FROM scans WHERE {condition}", sql.replace("FROM scans", "FROM partials"))
 
     @staticmethod
     def _of_scans_by_shipment(source: str) -> "SplitQuery":
@@ -48,7 +57,7 @@ class SplitQuery:
         array). That is exact for any rows, and short for these, since a file holds runs of consecutive shipments.
         """
         partial = f"""SELECT number + after AS number, sum(1 - 2 * after)::BIGINT AS change
-            FROM (SELECT {SHIPMENT_NUMBER} AS number {source}), (VALUES (0), (1)) AS ends(after)
+            FROM (SELECT {number_of("shipment_id")} AS number {source}), (VALUES (0), (1)) AS ends(after)
             GROUP BY 1 HAVING change <> 0"""
         runs = """SELECT sum(sum(change)) OVER (ORDER BY number) AS scans,
             lead(number) OVER (ORDER BY number) - number AS n FROM partials GROUP BY number"""
@@ -91,31 +100,33 @@ def _split(text: str) -> list[str]:
     return re.split(r", (?![^(]*\))", text)
 
 
-class Merger:
-    """`folder` has a folder for each machine, in which this module wrote the partial aggregates of `queries`."""
+def _file_name(partial: str) -> str:
+    return f"{hashlib.sha256(partial.encode()).hexdigest()[:16]}.parquet"
 
-    def __init__(self, folder: Path, queries: list[str]):
-        self._folder, self._partials = folder, [SplitQuery.of(sql).partial for sql in queries]
+
+def write_partials(statements: list[str], data: Path, out: Path, db: duckdb.DuckDBPyConnection) -> None:
+    """`data` has one machine's scans/, and depots/."""
+    out.mkdir(parents=True, exist_ok=True)
+    for name in ("scans", "depots"):
+        db.execute(f"CREATE OR REPLACE VIEW {name} AS FROM '{data / name}/*.parquet'")
+    for partial in {SplitQuery.of(sql).partial for sql in statements}:
+        db.execute(f"COPY ({partial}) TO '{out / _file_name(partial)}' (COMPRESSION zstd)")
+
+
+def join_partials(machines: Path, out: Path) -> None:
+    """Makes one folder of partial results from those in `machines`, since hundreds of small files are slow to read."""
+    out.mkdir(parents=True, exist_ok=True)
+    for file in next(machines.iterdir()).iterdir():
+        duckdb.execute(f"COPY (FROM '{machines}/*/{file.name}') TO '{out / file.name}'")
+
+
+class Merger:
+    """`folder` has a folder of partial results for each machine."""
+
+    def __init__(self, folder: Path):
+        self._folder, self._db = folder, duckdb.connect()
 
     def run(self, sql: str) -> duckdb.DuckDBPyRelation:
         halves = SplitQuery.of(sql)
-        files = self._folder / "*" / f"{self._partials.index(halves.partial)}.parquet"
-        return duckdb.cursor().sql(f"WITH partials AS (FROM '{files}') {halves.merge}")
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("questions", type=Path, help="what `fleet questions` printed")
-    parser.add_argument("--data", type=Path, required=True, help="a folder with this machine's scans/, and depots/")
-    parser.add_argument("--out", type=Path, required=True, help="the folder to write")
-    options = parser.parse_args()
-    options.out.mkdir(parents=True, exist_ok=True)
-    duckdb.execute("SET enable_progress_bar = false")
-    for name in ("scans", "depots"):
-        duckdb.execute(f"CREATE VIEW {name} AS FROM '{options.data / name}/*.parquet'")
-    for number, sql in enumerate(json.loads(options.questions.read_text())):
-        duckdb.execute(f"COPY ({SplitQuery.of(sql).partial}) TO '{options.out}/{number}.parquet' (COMPRESSION zstd)")
-
-
-if __name__ == "__main__":
-    main()
+        files = self._folder / "*" / _file_name(halves.partial)
+        return self._db.cursor().sql(f"WITH partials AS (FROM '{files}') {halves.merge}")

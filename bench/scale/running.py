@@ -1,18 +1,23 @@
-"""A running cluster with its distributed oracle: what every measurement on many machines starts from."""
+"""A running cluster with its distributed oracle: what every measurement of a day starts from."""
 
-import argparse
-import os
+import json
 import time
-from collections.abc import Iterator
+import uuid
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from functools import cache
-from random import Random
+from pathlib import Path
+from statistics import median
+from urllib.parse import urlsplit
 
-from bench.driver import SILENCE_S, Ask, Conversation, Habit, Played
+from bench.driver import SILENCE_S, Ask, Conversation, Played
+from bench.scale.limits import Limits
 from bench.scale.oracle import Merger
-from bench.scale.workload import Workload
+from bench.scale.usage import Usage
+from bench.scale.watch import PORT
+from bench.scale.workload import ROW_COUNT, Workload
 from bench.scoring import Judge
 from support.accuracy import Truth
 from support.api import Api
@@ -20,15 +25,20 @@ from support.compare import Result
 from support.windows import REQUEST_ERRORS
 from support.workload import Query
 
+# A client knows of this many nodes.
+NODES_TRIED = 8
+THREADS = 16
+
 
 class Fleet:
-    def __init__(self, options: argparse.Namespace):
-        self.random, token = Random(options.day_seed), os.environ["FIRSTLIGHT_TOKEN"]
-        self.apis = [Api(node["url"], token) for node in Api(options.url, token).json("GET", "/v1/nodes")]
+    def __init__(self, api: Api, workload: Workload, partials: Path, watchers: list[str] | None, comment: str = ""):
+        """`watchers` are by default on every node's machine. `comment` may begin any query."""
+        self.apis = [Api(node["url"], api.token) for node in api.json("GET", "/v1/nodes")]
         # A fault can then be aimed at the coordinator, which is the node that a job is sent to.
-        self.apis.sort(key=lambda api: (api.url != options.url, len(api.url), api.url))
-        self.workload, self.comment = Workload.of(options.seed), options.comment
-        self._merger = Merger(options.partials, self.workload.statements())
+        self.apis.sort(key=lambda it: (it.url != api.url, len(it.url), it.url))
+        hosts = {urlsplit(it.url).hostname for it in self.apis}
+        self.watchers = [f"http://{host}:{PORT}" for host in hosts] if watchers is None else watchers
+        self.workload, self.comment, self._merger = workload, comment, Merger(partials)
         self.judge = Judge(self)
         self.truth = cache(lambda query: Truth(query, self))
         self.run = cache(self._compute)
@@ -38,37 +48,60 @@ class Fleet:
         types = dict(zip(relation.columns, map(str, relation.types), strict=True))
         return Result(types, relation.to_arrow_table().to_pylist())
 
-    def starting_at(self, first: int, token: str | None = None) -> list[Api]:
-        """The nodes in the order in which a client tries them."""
-        return [Api(api.url, token or api.token) for api in self.apis[first:] + self.apis[:first]]
+    def prepare(self, queries: Iterable[Query]) -> None:
+        """Has the oracle answer them now, so that it need not while they are timed or scored."""
+        with ThreadPoolExecutor(THREADS) as threads:
+            list(threads.map(lambda query: (self.truth(query), self.run(query.sql)), set(queries)))
 
-    def follow(self, query: Query, options: dict, apis: list[Api], habit: Habit = "waits") -> Played:
-        """Runs a job to its end, through another node if the first fails."""
-        ask = Ask(0, self.truth(query), habit, options)
-        return Played(ask, *Conversation(apis, ask, time.monotonic()).hold())
+    def limits(self, usage: Usage) -> Limits:
+        """A machine whose counters are missing is taken to be like the others, or with none at all to have one core."""
+        cores = [machine.cores for machine in usage.machines]
+        total = round(median(cores) * len(self.watchers)) if cores else len(self.apis)
+        rows = self.run(ROW_COUNT).rows[0]["n"]
+        return Limits(rows, total, self._round_trip_s())
+
+    def _round_trip_s(self) -> float:
+        """The least time that a connection takes to open."""
+        times_s = []
+        for api in self.starting_at(0) * 3:
+            with suppress(OSError), closing(replace(api, silence_s=0.5).connect()) as connection:
+                began = time.monotonic()
+                connection.connect()
+                times_s.append(time.monotonic() - began)
+        return min(times_s, default=0)
+
+    def starting_at(self, first: int, token: str | None = None) -> list[Api]:
+        """The nodes in the order in which a client tries them. They lie far apart, so few of them fail together."""
+        count = min(NODES_TRIED, len(self.apis))
+        places = ((first + turn * len(self.apis) // count) % len(self.apis) for turn in range(count))
+        return [Api(self.apis[place].url, token or self.apis[place].token) for place in places]
+
+    def follow(self, ask: Ask, apis: list[Api]) -> Played:
+        """Runs a job from now to its end, through another node if the first fails."""
+        return Played(ask, *Conversation(apis, ask, time.monotonic() - ask.at_s).hold())
 
     @contextmanager
-    def users(self, count: int) -> Iterator[dict[str, str]]:
-        """New analysts' tokens, by their names."""
-        names = [f"bench-{os.getpid()}-{number}" for number in range(count)]
-        made = [self.apis[0].json("POST", "/v1/tokens", {"user": name, "role": "analyst"}) for name in names]
-        try:
-            yield {name: it["token"] for name, it in zip(names, made, strict=True)}
-        finally:
-            for it in made:
-                with suppress(*REQUEST_ERRORS):
-                    self._any_node().text("DELETE", f"/v1/tokens/{it['id']}")
+    def users(self, count: int) -> Iterator[list[str]]:
+        """New analysts' tokens. Their jobs are cancelled afterwards, so that none disturbs the next measurement."""
+        run = uuid.uuid4().hex[:8]
+        names = [f"bench-{run}-{number}" for number in range(count)]
 
-    def cancel_jobs_of(self, users: set[str]) -> None:
-        """One attempt, through nodes that may be dead."""
+        def add(name: str) -> dict:
+            return self.apis[0].json("POST", "/v1/tokens", {"user": name, "role": "analyst"})
 
-        def cancel(job: dict) -> None:
+        with ThreadPoolExecutor(THREADS) as threads:
+            made = list(threads.map(add, names))
+            try:
+                yield [it["token"] for it in made]
+            finally:
+                jobs = self._ask_any_node("GET", "/v1/jobs?limit=0") or []
+                left = [job["job"] for job in jobs if job["state"] == "running" and job["user"] in names]
+                paths = [*(f"/v1/jobs/{job}" for job in left), *(f"/v1/tokens/{it['id']}" for it in made)]
+                list(threads.map(lambda path: self._ask_any_node("DELETE", path), paths))
+
+    def _ask_any_node(self, method: str, path: str) -> list | dict | None:
+        """The operator may have struck some nodes."""
+        for api in self.starting_at(0)[:3]:
             with suppress(*REQUEST_ERRORS):
-                self._any_node().cancel(job["job"])
-
-        with suppress(*REQUEST_ERRORS), ThreadPoolExecutor(16) as threads:
-            jobs = self._any_node().json("GET", "/v1/jobs?limit=1")
-            threads.map(cancel, [job for job in jobs if job["state"] == "running" and job["user"] in users])
-
-    def _any_node(self) -> Api:
-        return replace(Random().choice(self.apis), silence_s=SILENCE_S)
+                return json.loads(replace(api, silence_s=SILENCE_S).text(method, path) or "null")
+        return None

@@ -143,7 +143,7 @@ def report_analysts(day: Day, played: list[Played], filled_s: float) -> None:
     for it in played:
         events, keys = it.recording.events, it.ask.truth.query.keys
         usable, last = next(filter(it.ask.truth.usable, events), None), (events or [{"type": "none"}])[-1]
-        for name in ("all", "in a rush" if day.is_in_rush(it.ask) else "at other times"):
+        for name in ("all", "in a rush" if day.is_in_rush(it.ask.at_s) else "at other times"):
             waits_s[name].append(it.recording.wait_s(usable))
         if it.ask.at_s > filled_s:
             kinds[usable["type"] if usable else "none"] += 1
