@@ -13,6 +13,7 @@ from random import Random
 
 from bench.analysts import Day, day_of
 from bench.driver import RETRY_AFTER_S, Analyst, Ask, Played, play
+from bench.scale.counters import etcd_load, node_counters
 from bench.scale.growth import growing, growth_for
 from bench.scale.running import Fleet
 from bench.scale.script import analysts_asks, dashboards_asks
@@ -48,6 +49,8 @@ def play_day(fleet: Fleet, options: argparse.Namespace) -> DayPlayed:
         ]
         firstlight = Firstlight(options.binary.resolve())
         growth = options.gain and stack.enter_context(growth_for(firstlight, fleet.apis, day.length_s, options.gain))
+        stack.enter_context(etcd_load(options.etcd))
+        stack.enter_context(node_counters(fleet.apis))
         start = time.monotonic() + max(min(LEAD_S, day.length_s), options.start - time.time())
         time.sleep(max(0, start - LEAD_S - time.monotonic()))
         if options.stream:

@@ -10,13 +10,11 @@ import random
 import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 from bench.analysts import add_day_options, day_of
-from bench.scale.counters import etcd_load, node_counters
 from bench.scale.day import play_day
 from bench.scale.day_report import report_day
 from bench.scale.lone import JOBS, time_lone_jobs
@@ -39,13 +37,14 @@ LOCAL_PERIOD_S = 0.1
 @contextmanager
 def local_fleet(options: argparse.Namespace) -> Iterator[Fleet]:
     firstlight, workload = Firstlight(options.binary.resolve()), Workload.of(options.seed)
-    SCRATCH.mkdir(exist_ok=True)
+    options.scratch.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bench-", dir=options.scratch)))
         data = (options.data or scratch).resolve() / f"day-{options.rows}-{options.seed}"
         if not data.exists():
             print(f"Generating {options.rows:,} rows in {data}", flush=True)
-            unfinished = Path(tempfile.mkdtemp(dir=_made(data.parent)))
+            data.parent.mkdir(parents=True, exist_ok=True)
+            unfinished = Path(tempfile.mkdtemp(dir=data.parent))
             write_share(firstlight, options.rows, options.seed, unfinished)
             answer_share(workload, unfinished, unfinished / "partials" / "0")
             unfinished.rename(data)
@@ -64,11 +63,6 @@ def local_fleet(options: argparse.Namespace) -> Iterator[Fleet]:
         cluster.run("table", "wait", "scans")
         print(f"{firstlight.path}; this machine's load is {os.getloadavg()[0]:.1f}")
         yield Fleet(cluster.api, workload, data / "partials", [f"http://{address}"], options.comment)
-
-
-def _made(folder: Path) -> Path:
-    folder.mkdir(parents=True, exist_ok=True)
-    return folder
 
 
 def running_fleet(options: argparse.Namespace) -> Fleet:
@@ -139,11 +133,10 @@ def main(arguments: list[str] | None = None) -> None:
         if lone := [part for part in options.parts if part != "day"]:
             scores += time_lone_jobs(fleet, lone, options.start, options.patience)
         if "day" in options.parts:
-            day, began = day_of(options), time.time()
+            day = day_of(options)
             print(f"\n{day.analysts} analysts and {options.dashboards} dashboards, for {day.length_s:g} s", flush=True)
-            with etcd_load(options.etcd), node_counters(fleet.apis):
-                played = play_day(fleet, options)
-            usage, of_day = Usage.fetch(fleet.watchers, began), score_all(fleet, played.jobs)
+            played = play_day(fleet, options)
+            usage, of_day = Usage.fetch(fleet.watchers, played.start), score_all(fleet, played.jobs)
             figures = report_day(day, played, of_day, usage, fleet.limits(usage), options.faults)
             scores += of_day
     if options.dump:

@@ -8,15 +8,16 @@ from pathlib import Path
 
 from pyarrow.fs import FileSelector, FileType, S3FileSystem
 
-from bench.scale.machines import Site, wait_for
+from bench.scale.machines import Site, wait_for, wait_for_nearly_all
 from bench.scale.oracle import join_partials
 from bench.scale.shares import answer_share, write_share
 from bench.scale.workload import Workload
 from support import s3
 from support.binary import Firstlight
 
-TABLES, PARTIALS = f"{s3.BUCKET}/tables", f"{s3.BUCKET}/partials"
-LOADING_S = 420
+TABLES, PARTIALS, READY = (f"{s3.BUCKET}/{name}" for name in ("tables", "partials", "ready"))
+VOLUMES_PER_STORE = 8
+LOADING_S, STRAGGLERS_S = 300, 90
 
 
 def _store(host: str) -> S3FileSystem:
@@ -46,7 +47,7 @@ def load_share(site: Site) -> None:
     write_share(Firstlight(site.binary(site.builds[0])), site.rows, site.seed, data, share, len(site.nodes))
     generated = time.monotonic()
     first = _store(site.stores[0])
-    wait_for("the store's bucket", lambda: first.get_file_info(s3.BUCKET).type == FileType.Directory)
+    wait_for("the client to prepare the store", lambda: first.get_file_info(READY).is_file)
     store, files = _store(site.gateway), [*data.glob("scans/*"), *([] if share else data.glob("depots/*"))]
     with ThreadPoolExecutor(1) as thread:
         uploads = [thread.submit(_upload, store, file, f"{TABLES}/{file.relative_to(data)}") for file in files]
@@ -58,8 +59,26 @@ def load_share(site: Site) -> None:
     print(f"made {generated - began:.0f} s, all {time.monotonic() - began:.0f} s")
 
 
+def _prepare_store(site: Site) -> None:
+    """Gives every server as many volumes. SeaweedFS would place them at random, and some would fill twice as fast."""
+    store, servers = _store(site.gateway), [f"{host}:{s3.VOLUME_PORT}" for host in site.stores]
+    wait_for("the store's bucket", lambda: store.get_file_info(s3.BUCKET).type == FileType.Directory)
+    if store.get_file_info(READY).is_file:
+        return
+
+    def have_all_joined() -> bool:
+        topology = site.store_master.text("GET", "/dir/status")
+        return all(f'"{server}"' in topology for server in servers)
+
+    wait_for("the store's servers", have_all_joined)
+    for server in servers:
+        site.store_master.text("GET", f"/vol/grow?collection={s3.BUCKET}&count={VOLUMES_PER_STORE}&dataNode={server}")
+    store.open_output_stream(READY).close()
+
+
 def gather_partials(site: Site) -> None:
     """The client's part."""
+    _prepare_store(site)
     store, missing, folder = _store(site.gateway), set(site.nodes), site.dir / "gathered"
     folder.mkdir(exist_ok=True)
 
@@ -70,16 +89,14 @@ def gather_partials(site: Site) -> None:
         (folder / f"{node}.tar").unlink()
         missing.remove(node)
 
-    def fetch_new() -> bool:
+    def fetch_new() -> int:
         with ThreadPoolExecutor(16) as threads:
             list(threads.map(fetch, missing & _names(store, PARTIALS)))
-        return not missing
+        return len(site.nodes) - len(missing)
 
-    try:
-        wait_for("every node's share", fetch_new, LOADING_S)
-    finally:
-        if missing:
-            print("No share came from:", *sorted(missing))
+    wait_for_nearly_all("the nodes' shares", fetch_new, len(site.nodes), LOADING_S, STRAGGLERS_S)
+    if missing:
+        sys.exit(f"No share came from {' '.join(sorted(missing))}. Repeat this step there, and here.")
     join_partials(folder, site.dir / "partials" / "all")
     counts = {host: len(_names(_store(host), f"{TABLES}/scans")) for host in site.stores}
     if len(set(counts.values())) > 1:

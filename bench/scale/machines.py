@@ -1,6 +1,8 @@
 """The machines of a run and their folders, as the `FLEET_` variables describe them, and the programs started there."""
 
+import gzip
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -11,13 +13,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from support import s3
+from support.api import Api
 from support.windows import REQUEST_ERRORS
 
 VARIABLES = """
 FLEET_ETCD, FLEET_STORES, FLEET_NODES  the machines of each role, with spaces between; any other is the client
 FLEET_ME         this machine's name, as it is in those
 FLEET_BIND       the address to listen on (default: 0.0.0.0)
-FLEET_PROGRAMS   a folder with etcd, weed, and firstlight-BUILD for each build
+FLEET_PROGRAMS   a folder with etcd.gz, weed.gz, and firstlight-BUILD.gz for each build
 FLEET_BUILDS     the builds' names, with spaces between; the first generates the table
 FLEET_DIR        a folder for data
 FLEET_LOGS       a folder for logs and results
@@ -28,6 +31,8 @@ FIRSTLIGHT_TOKEN        the administrator's
 # Each build has its own etcd and ports, since a build may store what an older one refuses. So has the store.
 STORE = "store"
 ETCD_PORT, NODE_PORT, PORTS_APART = 2379, 7401, 10
+# Of hundreds of machines, a few may have been lost.
+NEARLY_ALL = 0.97
 
 
 @dataclass(frozen=True)
@@ -61,8 +66,19 @@ class Site:
         roles = {"etcd": self.etcd, "store": self.stores, "node": self.nodes}
         return next((role for role, machines in roles.items() if self.me in machines), "client")
 
+    def program(self, name: str) -> Path:
+        """Programs travel compressed, and a machine unpacks only those that it runs."""
+        packed = self.programs / f"{name}.gz"
+        program = self.dir / "programs" / f"{packed.stat().st_size}-{packed.stat().st_mtime_ns}" / name
+        if not program.exists():
+            program.parent.mkdir(parents=True, exist_ok=True)
+            with gzip.open(packed) as source, program.with_suffix(".part").open("wb") as target:
+                shutil.copyfileobj(source, target, 1 << 20)
+            program.with_suffix(".part").rename(program).chmod(0o755)
+        return program
+
     def binary(self, build: str) -> Path:
-        return self.programs / f"firstlight-{build}"
+        return self.program(f"firstlight-{build}")
 
     def etcd_port(self, user: str) -> int:
         """`user` is a build, or `STORE`."""
@@ -85,6 +101,10 @@ class Site:
     @property
     def store_variables(self) -> dict[str, str]:
         return s3.variables(f"http://{self.gateway}:{s3.S3_PORT}")
+
+    @property
+    def store_master(self) -> Api:
+        return Api(f"http://{self.stores[0]}:{s3.MASTER_PORT}", None, 120)
 
     def start(self, name: str, command: list, variables: dict[str, str] | None = None) -> int:
         """Starts a program that outlives this one, in place of any of that name. Returns its process id."""
@@ -125,3 +145,10 @@ def wait_for(what: str, attempt: Callable[[], object], seconds: float = 90) -> N
             failure = f" The last error: {error}"
         time.sleep(pause_s := min(1, 2 * pause_s))
     sys.exit(f"Waited {seconds:g} s in vain for {what}.{failure}")
+
+
+def wait_for_nearly_all(what: str, count: Callable[[], int], total: int, seconds: float, stragglers_s: float) -> None:
+    """Waits until `count` gives `total`, or until `stragglers_s` after it gave nearly that."""
+    wait_for(what, lambda: count() >= NEARLY_ALL * total, seconds)
+    deadline = time.monotonic() + stragglers_s
+    wait_for(what, lambda: count() >= total or time.monotonic() > deadline, stragglers_s + seconds)

@@ -5,6 +5,7 @@ Each machine computes partial results over the files that it generated, and `Mer
 
 import hashlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -116,8 +117,9 @@ def write_partials(statements: list[str], data: Path, out: Path, db: duckdb.Duck
 def join_partials(machines: Path, out: Path) -> None:
     """Makes one folder of partial results from those in `machines`, since hundreds of small files are slow to read."""
     out.mkdir(parents=True, exist_ok=True)
-    for file in next(machines.iterdir()).iterdir():
-        duckdb.execute(f"COPY (FROM '{machines}/*/{file.name}') TO '{out / file.name}'")
+    db, names = duckdb.connect(), [file.name for file in next(machines.iterdir()).iterdir()]
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(lambda it: db.cursor().execute(f"COPY (FROM '{machines}/*/{it}') TO '{out / it}'"), names))
 
 
 class Merger:

@@ -15,18 +15,16 @@ Every machine is given the same step, and does its role's part. There is no TLS,
 import os
 import shlex
 import shutil
-import subprocess
 import sys
 import time
 
 from bench.scale import fleet, watch
-from bench.scale.loading import TABLES, gather_partials, load_share
-from bench.scale.machines import STORE, VARIABLES, Site, wait_for
+from bench.scale.loading import TABLES, VOLUMES_PER_STORE, gather_partials, load_share
+from bench.scale.machines import STORE, VARIABLES, Site, wait_for, wait_for_nearly_all
 from support import s3
 from support.api import Api
 
 ETCD_QUOTA_BYTES = 4 << 30
-VOLUMES_PER_STORE = 8
 PROGRESS_PERIOD_S = 15
 RESTARTED = "the server has ended, and starts again"
 
@@ -48,7 +46,7 @@ def _start_etcd(site: Site) -> None:
             "listen-peer-urls": f"http://{site.bind}:{port + 1}",
             "initial-advertise-peer-urls": f"http://{site.me}:{port + 1}",
         }
-        site.start(f"etcd-{user}", [site.programs / "etcd", *(f"--{name}={it}" for name, it in options.items())])
+        site.start(f"etcd-{user}", [site.program("etcd"), *(f"--{name}={it}" for name, it in options.items())])
 
 
 def restart_store(site: Site) -> None:
@@ -58,8 +56,9 @@ def restart_store(site: Site) -> None:
     etcd = site.etcd_urls(STORE)
     wait_for("the store's etcd", lambda: "true" in Api(etcd.split(",")[0], None, 5).text("GET", "/health"))
     server = [sys.executable, s3.__file__, "--me", site.me, "--machines", ",".join(site.stores), "--bind", site.bind]
-    server += ["--etcd", etcd.replace("http://", ""), "--dir", site.dir / STORE, "--weed", site.programs / "weed"]
-    server += ["--copies", 1, "--volumes", VOLUMES_PER_STORE]
+    server += ["--etcd", etcd.replace("http://", ""), "--dir", site.dir / STORE, "--weed", site.program("weed")]
+    # With three masters, the leader's own volume server may never join.
+    server += ["--one-master", "--copies", 1, "--volumes", VOLUMES_PER_STORE]
     memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     loop = f'while true; do "$@"; echo "{RESTARTED}"; sleep 1; done'
     site.start(STORE, ["sh", "-c", loop, "sh", *server], {"GOMEMLIMIT": str(memory * 2 // 3)})
@@ -70,12 +69,12 @@ def up(site: Site, build: str) -> None:
         _start_node(site, build)
     elif site.role == "client":
         api = _api(site, build)
-        wait_for("every node to join", lambda: len(api.json("GET", "/v1/nodes")) == len(site.nodes), 150)
+        wait_for_nearly_all("the nodes to join", lambda: len(api.json("GET", "/v1/nodes")), len(site.nodes), 120, 20)
         known = {table["name"] for table in api.json("GET", "/v1/tables")}
         tables = {"depots": {"sample": "off"}, "scans": {"sample_seed": site.seed, "follow_removals": True}}
         for name in sorted(tables.keys() - known):
             api.json("PUT", f"/v1/tables/{name}", {"path": f"s3://{TABLES}/{name}", **tables[name]})
-        print(f"{len(site.nodes)} nodes of {build} are up.")
+        print(f"{len(api.json('GET', '/v1/nodes'))} of {len(site.nodes)} nodes of {build} are up.")
 
 
 def _start_node(site: Site, build: str) -> None:
@@ -140,9 +139,8 @@ def health(site: Site) -> None:
 
 
 def vacuum(site: Site) -> None:
-    if site.me == site.stores[0]:
-        shell = [site.programs / "weed", "shell", f"-master={site.me}:{s3.MASTER_PORT}"]
-        subprocess.run(shell, input="lock\nvolume.vacuum -garbageThreshold 0.2\nunlock\n", text=True, check=True)
+    if site.role == "client":
+        site.store_master.text("GET", "/vol/vacuum?garbageThreshold=0.2")
 
 
 def stop(site: Site) -> None:

@@ -27,7 +27,9 @@ from support.workload import Query
 
 # A client knows of this many nodes.
 NODES_TRIED = 8
-THREADS = 16
+ORACLE_THREADS = 16
+# A node answers a revocation only after a lease has run out, so many must wait at once.
+TOKEN_THREADS = 128
 
 
 class Fleet:
@@ -50,7 +52,7 @@ class Fleet:
 
     def prepare(self, queries: Iterable[Query]) -> None:
         """Has the oracle answer them now, so that it need not while they are timed or scored."""
-        with ThreadPoolExecutor(THREADS) as threads:
+        with ThreadPoolExecutor(ORACLE_THREADS) as threads:
             list(threads.map(lambda query: (self.truth(query), self.run(query.sql)), set(queries)))
 
     def limits(self, usage: Usage) -> Limits:
@@ -89,7 +91,7 @@ class Fleet:
         def add(name: str) -> dict:
             return self.apis[0].json("POST", "/v1/tokens", {"user": name, "role": "analyst"})
 
-        with ThreadPoolExecutor(THREADS) as threads:
+        with ThreadPoolExecutor(TOKEN_THREADS) as threads:
             made = list(threads.map(add, names))
             try:
                 yield [it["token"] for it in made]

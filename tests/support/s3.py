@@ -125,11 +125,12 @@ def serve_replicated() -> None:
     parser.add_argument("--dir", required=True, type=Path)
     parser.add_argument("--copies", type=int, default=2, help="how many machines hold each byte")
     parser.add_argument("--volumes", type=int, default=1, help="how many are written at once, for each machine")
+    parser.add_argument("--one-master", action="store_true", help="only the first machine is a master")
     parser.add_argument("--bind", default="0.0.0.0", help="the address to listen on")
     parser.add_argument("--weed", type=Path, default=WEED)
     given = parser.parse_args()
 
-    folder, masters = given.dir.resolve(), given.machines[: 3 if len(given.machines) >= 3 else 1]
+    folder, masters = given.dir.resolve(), given.machines[: 1 if given.one_master or len(given.machines) < 3 else 3]
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "filer.toml").write_text(f'[etcd]\nenabled = true\nservers = "{given.etcd}"\nkey_prefix = "s3."\n')
     # A volume that a power cut left read-only gets a sorted index, which is not synced and is believed even if empty.
