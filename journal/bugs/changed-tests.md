@@ -247,3 +247,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_retry_after.py::test_the_page_pauses_as_asked_and_then_runs_the_query` missed its banner once, since any other reply clears it. It lets the page's first polls end, holds the later ones, and demands the same. Second reader, by reading: as strict.
 - `tests/api/test_views.py::test_a_refused_statement_says_why_and_changes_nothing` demanded that `EXPLAIN ANALYZE` of a query be refused, and it [now runs](../820-a-profile-for-every-job.md). It demands the refusal of `EXPLAIN ANALYZE DROP VIEW a`, and that the view stays.
 - `crates/protocol/src/scheduling/waitlist.rs`, all three tests: their eight jobs needed 0 to 7 s, and now need 1 to 8, since a job with no work left [no longer takes a turn](../810-admitting-by-work.md). What they assert is unchanged.
+- `tests/support/test_bench.py::test_the_full_load_runs_on_a_cluster_whose_oracle_is_split` called commands of the benchmark that [are gone](../831-a-benchmark-of-the-day.md). It now uses `bench day`, on ids with no locality, and reads the same demands from its table: two lookups that end, heavy jobs that end (now all of them), a gained file, and right windows. Its `--day-seed` is one that draws two lookups, which an option used to fix.
