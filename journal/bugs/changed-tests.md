@@ -245,3 +245,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`, and the two tests of a lost index in `tests/api/test_stored_answers.py`, need an index to stay lost. For the same reason, they also touch or remove the table's files, and demand the same. Second reader, by reading: as strict, since only the setup changed.
 - Two tests in `tests/streams/test_first_windows.py`, and `tests/api/test_web.py::test_windows_are_shown_with_the_warnings_of_a_joined_table`, took the `min` of amounts that are text, which [is now refused](tables-amounts-are-ordered-as-text.md). They cast it, and demand the same warnings. For that reason too, the test of [a member that turns into text](tables-member-turns-into-text.md) selects the member, not its `max`. The test of a lake's struct gives `newest_metadata`. Second reader, by reading: as strict.
 - `tests/api/test_retry_after.py::test_the_page_pauses_as_asked_and_then_runs_the_query` missed its banner once, since any other reply clears it. It lets the page's first polls end, holds the later ones, and demands the same. Second reader, by reading: as strict.
+- `tests/streams/test_across_windows.py::test_each_function_sees_the_windows_that_its_order_names` demanded that `lag(id) OVER (PARTITION BY code ORDER BY ts)` forgets the last window, which [was the bug](windows-total-by-event-time-sees-one-window.md). It demands the same values with `window_start` in the `PARTITION BY`, and the test before it demands a refusal of the old form. Second reader: not yet.

@@ -114,6 +114,7 @@ def test_a_window_that_fails_after_its_lag_does_not_fail_the_next(tmp_path):
         f"SELECT lag(count(*)) OVER (PARTITION BY code ORDER BY max(ts)) FROM {SECONDS} GROUP BY code",
         f"SELECT lead(count(*)) OVER (ORDER BY min(window_start)) FROM {SECONDS} GROUP BY code",
         f"SELECT lag(count(*)) OVER () FROM {SECONDS}",
+        f"SELECT lag(id) OVER (PARTITION BY code ORDER BY ts) FROM {SECONDS}",
         f"WITH c AS ({COUNTS}) SELECT first_value(n) OVER (ORDER BY epoch(began) DESC) FROM c",
         f"SELECT lag(n) OVER (ORDER BY code, began) FROM ({COUNTS})",
         f"SELECT lag(n) OVER (ORDER BY began DESC) FROM ({COUNTS})",
@@ -151,7 +152,7 @@ def test_a_function_that_needs_later_windows_or_all_earlier_rows_is_refused(clus
             [[1, 2], [1]],
         ),
         (
-            f"SELECT lag(id) OVER (PARTITION BY code ORDER BY ts) AS v FROM {SECONDS} ORDER BY id",
+            f"SELECT lag(id) OVER (PARTITION BY window_start, code ORDER BY ts) AS v FROM {SECONDS} ORDER BY id",
             [[None, None, 1], [None]],
         ),
         (f"SELECT rank() OVER (ORDER BY max(ts)) AS v FROM {SECONDS} GROUP BY code ORDER BY code", [[1, 2]]),
