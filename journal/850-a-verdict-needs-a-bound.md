@@ -16,5 +16,8 @@ It lowers `usable` and the stop, but not the precision by which jobs are schedul
 Two doubts are only known at a cut, and the reducers' judgement gives them: a ranking that is not shown is still open, or over a tenth of the shown rows could yet fail a `HAVING`.
 Those already forbade a stop, and now forbid `usable` too. A top k by a shown estimate, as in the workload, is judged as before.
 
+**Cost to the workload.** The six reference queries and 30 of the benchmark's questions ran once on each build, on 3 million rows with one sample and `--until-error 30%`. The same 19
+were usable and stopped early on both. Two differed in coverage then, 13% to 6% and 12% to 13%.
+
 **What stands in the way.** `lag` and means over groups keep their intervals, which assume that no group is missing. Taking them away would leave no moving average an interval. Both those and
 the stop could come back where the index or a census shows that every group has been met. The forms in the tests are listed by hand, and not generated.
