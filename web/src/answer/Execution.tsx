@@ -8,7 +8,7 @@ import { AMOUNTS, Chart } from "../Chart";
 import { byName, bytes, counted, grouped, percent } from "../figures";
 import { Empty, Meter, Stat } from "../parts";
 import type { Watch } from "../watch";
-import { Timeline } from "./Timeline";
+import { NodeTimeline } from "./NodeTimeline";
 
 /** Beyond this many, one bar stands for several maps. */
 const MAP_BARS_MAX = 128;
@@ -98,7 +98,7 @@ export function Execution({ watch, job }: { watch: Watch; job: string }) {
           <Advance progress={progress} reduced={reduced} />
         </div>
       )}
-      {isBatch && !!progress.profile?.nodes.length && <Timeline profile={progress.profile} />}
+      {isBatch && !!progress.profile?.nodes.length && <NodeTimeline profile={progress.profile} />}
       <div class="list">
         <table>
           <thead>

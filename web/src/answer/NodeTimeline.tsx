@@ -14,7 +14,7 @@ const time = (micros: number) =>
   micros < 1e6 ? `${Number((micros / 1e3).toPrecision(3))} ms` : `${Number((micros / 1e6).toPrecision(3))} s`;
 const colourOf = (phase: string) => `var(--series-${[6, 1, 5, 2][PHASES.indexOf(phase)]})`;
 
-export function Timeline({ profile }: { profile: Profile }) {
+export function NodeTimeline({ profile }: { profile: Profile }) {
   const nodes = profile.nodes.toSorted((a, b) => byName(a.node, b.node));
   const bars = nodes.flatMap(({ node, joined_us, used }, band) =>
     used.spans
@@ -57,7 +57,7 @@ export function Timeline({ profile }: { profile: Profile }) {
   });
   const cpu = Object.values(profile.total.cpu_us).reduce((total, micros) => total + micros, 0);
   return (
-    <figure class="timeline">
+    <figure class="node-timeline">
       <figcaption>
         <h3>
           {time(profile.elapsed_us)}, and {time(cpu)} of CPU on {counted(profile.node_count, "node")}
