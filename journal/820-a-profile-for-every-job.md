@@ -48,7 +48,8 @@ taken on a release build, or on a cluster.
 | A cheap scan, 0.06 s | **50%** | 1.1% |
 
 The rest is the runtime's threads, mostly in system calls and wake-ups, and an idle node's 2% of a core. The last column is
-from `perf`. It includes clock reads that were there before, and leaves out encoding the larger messages.
+from `perf`. It includes clock reads that were there before, and leaves out encoding the larger messages. The test takes
+the idle nodes' share off the kernel's count, and over four runs of its five jobs saw 75 to 88%.
 
 ## What stands in the way
 
