@@ -245,3 +245,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`, and the two tests of a lost index in `tests/api/test_stored_answers.py`, need an index to stay lost. For the same reason, they also touch or remove the table's files, and demand the same. Second reader, by reading: as strict, since only the setup changed.
 - Two tests in `tests/streams/test_first_windows.py`, and `tests/api/test_web.py::test_windows_are_shown_with_the_warnings_of_a_joined_table`, took the `min` of amounts that are text, which [is now refused](tables-amounts-are-ordered-as-text.md). They cast it, and demand the same warnings. For that reason too, the test of [a member that turns into text](tables-member-turns-into-text.md) selects the member, not its `max`. The test of a lake's struct gives `newest_metadata`. Second reader, by reading: as strict.
 - `tests/api/test_retry_after.py::test_the_page_pauses_as_asked_and_then_runs_the_query` missed its banner once, since any other reply clears it. It lets the page's first polls end, holds the later ones, and demands the same. Second reader, by reading: as strict.
+- `crates/sim/tests/scale.rs::an_estimate_from_a_sample_costs_the_same_on_any_cluster` is now `…takes_the_same_nodes_and_writes_on_any_cluster`: it demanded a first cut of 4 chunks on 1,000 nodes, and 8 nodes for 64 chunks. [Cells](../800-cells.md) change both by design. It still demands exact cuts, nodes and writes, allows 4 nodes where it allowed 8, and demands that 400 and 1,000 nodes cost the same. Second reader: not yet read.
+- `crates/protocol/src/coordinator/lanes.rs` (three tests of widths): they pinned one lane of a low level for each node, and now pin four, as exactly. Second reader: not yet read.
