@@ -312,7 +312,7 @@ mod tests {
                 needed: (100 + 128 * number..).take(needed as usize).collect(),
                 ..SampleLevel::whole(100 + 128 * number..228 + 128 * number, 1 << (18 + number.max(1) - 1))
             });
-            let scan = Scan::new(1, 3, 0..100).placed_on(&crate::Placement::new((0..nodes).map(|seat| (seat, 1))));
+            let scan = Scan::new(1, nodes, 0..100).placed_on(&crate::Placement::new((0..nodes).map(|seat| (seat, 1))));
             let scan = scan.starting_with_sample(&Vec::from_iter(levels));
             scan.levels_before(scan.first_levels_end_of_query())
         };

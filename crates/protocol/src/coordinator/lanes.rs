@@ -259,7 +259,7 @@ mod tests {
         let members = nodes(400);
         let mut placer = LanePlacer::new(members[7], &members, &members);
         [64, 32, 16, 8, 4].into_iter().for_each(|lanes| drop(place(&mut placer, lanes, &[])));
-        assert_eq!((placer.loads.len(), placer.loads.values().max()), (16, Some(&9)));
+        assert_eq!((placer.loads.len(), placer.loads.values().max()), (16, Some(&8)));
     }
 
     #[test]
