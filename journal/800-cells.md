@@ -24,7 +24,7 @@ Among hundreds of nodes the first round has up to 4 million rows, and a later on
 ## Measured
 
 **None of this has been run on real machines.** Here 32 nodes shared five cores with etcd, on a machine whose load was 64 to 107, over 100 million rows with a sample of 1/4.
-Asks stop at 5%. Each figure is the worse of two fresh clusters, and each cluster had three rushes. The new build includes [entry 801](801-trips-and-refusals.md).
+Asks stop at 5%. Each figure is the worse of two fresh clusters, and each cluster had three rushes. CPU is net of an idle cluster's. One of the new clusters lacked the rule for costly chunks, and both had [entry 801](801-trips-and-refusals.md).
 
 | | `3d0ee349` | With cells |
 | --- | --- | --- |
