@@ -1,7 +1,7 @@
 """All that a release stored opens whole under this build, also if the upgrade is killed.
 
-`stopped_cluster.py` made the archive of format 4, and `stopped_format_5.py` those of format 5. `test_handover.py` has
-the cluster of the release before those.
+`stopped_cluster.py` made the archive of format 4, and `stopped_format_5.py` those of formats 5 and 6.
+`test_handover.py` has the cluster of the release before those.
 """
 
 import subprocess
@@ -65,12 +65,12 @@ def version_of_a_twin(api: Api, path: str, options: dict) -> str:
     return twin["source"]["version"]
 
 
-def check_tables(api: Api, told: dict, sampled_again: str | None) -> None:
+def check_tables(api: Api, told: dict, sampled_again: str | None, indexed_again: dict = INDEXED_AGAIN) -> None:
     added = {table["name"]: table for table in told["tables"] if not table["name"].startswith(("scans", "pings"))}
     for name in added.keys() - {sampled_again}:
         (source := added[name].get("source") or {}).pop("as_of", None)
-        if name in INDEXED_AGAIN and "version" in source:
-            source["version"] = version_of_a_twin(api, added[name]["path"], INDEXED_AGAIN[name])
+        if name in indexed_again and "version" in source:
+            source["version"] = version_of_a_twin(api, added[name]["path"], indexed_again[name])
             # A query waits for the new index.
             answer(api, f"SELECT count(*) FROM {name}")
         assert_has_all_of(api.json("GET", f"/v1/tables/{name}"), added[name])
@@ -141,17 +141,17 @@ def test_a_stopped_cluster_of_format_4_opens_whole(tmp_path, is_killed):
         assert_nothing_is_unreadable(tmp_path / "a.log")
 
 
-@pytest.mark.parametrize("release", ["a54b7bf1", "6bb287f8"])
-def test_a_stopped_cluster_of_format_5_opens_whole(tmp_path, release):
+@pytest.mark.parametrize("release", ["a54b7bf1", "6bb287f8", "3d0ee349"])
+def test_a_stopped_cluster_of_format_5_or_6_opens_whole(tmp_path, release):
     with stopped_format_5.sinks_webhook() as webhook, unpacked(release, tmp_path) as (nodes, s3, told):
         api = nodes.start("a")
-        check_tables(api, told, sampled_again=None)
+        check_tables(api, told, sampled_again=None, indexed_again={} if release == "3d0ee349" else INDEXED_AGAIN)
         check_tokens(api, told)
         check_ended_jobs(api, told)
         check_stream(api, told, time_as_text="%Y-%m-%d %H:%M:%S")
         assert_has_all_of(seen := stopped_format_5.carry_on(api, s3, webhook), told["carried on"])
-        # The later release gives no sample of ids to a table of that size.
-        assert release == "6bb287f8" or all(seen["planned"].values()), seen["planned"]
+        # The later releases give no sample of ids to a table of that size.
+        assert release != "a54b7bf1" or all(seen["planned"].values()), seen["planned"]
         assert_nothing_is_unreadable(tmp_path / "a.log")
 
 
