@@ -167,9 +167,14 @@ class Query:
         if not self.is_continuous:
             if self.latest is None or self.latest.event is not self._end:
                 self.latest = self._last_answer(self._end)
-                for warning in self.latest.warnings:
+                for warning in self.latest.warnings + (self._ages() if self.latest.exact else []):
                     warnings.warn(display.escaped(warning), stacklevel=2)
             yield self.latest
+
+    def _ages(self) -> list[str]:
+        """Says how old each table may be that was not checked for this job."""
+        times = {name: it["time"][:19].replace("T", " ") for name, it in self.as_of.items() if not it["current"]}
+        return [f"{name} is read as of {time} UTC." for name, time in times.items()]
 
     def _takes_resubmit(self, event: Json) -> bool:
         """Whether this is an error after which to submit the job again. One that is being stopped is not."""

@@ -2,7 +2,6 @@
 
 import subprocess
 from contextlib import contextmanager
-from datetime import UTC, datetime
 
 import pytest
 
@@ -63,20 +62,12 @@ def test_a_change_that_keeps_the_size_and_time_is_taken_in(tmp_path, hdfs, case)
         ask, table = {"firstlight": cluster.firstlight, "cluster": cluster.urls}, path if case == "lone_file" else case
         cluster.add_table("t", f"{url}/{table}")
         assert last_event("sql", "SELECT sum(k) AS k FROM t", **ask)["rows"] == [{"k": 3}]
-        changed = datetime.now(UTC)
         if case == "cut_and_appended":
             hdfs._call("POST", path, f"TRUNCATE&newlength={2 + len(padding)}")
             wait_until(lambda: appends(hdfs, path, b"7\n" + padding), "the truncation has ended")
         else:
             hdfs.write(path, b"k\n" + padding + b"7\n" + padding)
         hdfs._call("PUT", path, "SETTIMES&modificationtime=1700000000000")
-        if case == "one_of_many":
-            # So many files are not checked for every query, but an old answer must name a time before the change.
-            started, *_, last = cluster.api.run("SELECT sum(k) AS k FROM t")
-            as_of = started["as_of"]["t"]
-            is_dated_before = not as_of["current"] and datetime.fromisoformat(as_of["time"]) < changed
-            assert last["rows"] == [{"k": 7}] or (last["rows"] == [{"k": 3}] and is_dated_before), (last, as_of)
-            cluster.run("table", "wait", "t")
         assert last_event("sql", "SELECT sum(k) AS k FROM t", **ask)["rows"] == [{"k": 7}]
 
 

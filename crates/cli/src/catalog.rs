@@ -134,7 +134,7 @@ pub struct FollowFlags {
     // Off by default: see `FollowOptions::follow_removals` in crates/model/src/following.rs.
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     follow_removals: Option<bool>,
-    /// How often to look for changes. A small table is also checked for every query [default: 1m]
+    /// How often to look for changes [default: 1m]. If it is given, a large table is no longer checked for each exact answer
     #[arg(long, value_name = "PERIOD", value_parser = humantime::parse_duration)]
     check_every: Option<Duration>,
 }

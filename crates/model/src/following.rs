@@ -24,7 +24,9 @@ pub struct FollowOptions {
     // looks like an expired one, and its rows would vanish from exact answers. Turn it on where files are deleted on
     // purpose.
     pub follow_removals: Option<bool>,
-    /// How often one node compares the table with its source. A small table is also compared for every query.
+    /// How often one node compares the table with its source. Giving it lets a large table's exact answers be that old.
+    // Spares a large folder a listing for each exact answer (journal/840-current-exact-answers.md). Off because those
+    // answers then lack the latest files. Turn it on where a listing takes longer than users will wait.
     #[serde(with = "humantime_serde")]
     #[schema(value_type = Option<String>)]
     pub check_every: Option<Duration>,
@@ -89,10 +91,15 @@ pub struct AsOf {
 }
 
 impl AsOf {
-    /// Says how old the table called `name` may be, unless it is current. The other clients have this sentence too.
+    /// Says how old the table called `name` may be, unless it is current.
     pub fn note(&self, name: &str) -> Option<String> {
-        (!self.current).then(|| format!("{name} is read as of {}.", self.time.format("%Y-%m-%d %H:%M:%S UTC")))
+        (!self.current).then(|| age_note(name, self.time))
     }
+}
+
+/// Says when the table called `name` was last known to be current. The other clients have this sentence too.
+pub fn age_note(name: &str, time: DateTime<Utc>) -> String {
+    format!("{name} is read as of {}.", time.format("%Y-%m-%d %H:%M:%S UTC"))
 }
 
 /// What was known of a table's source when a job pinned its version.
@@ -123,10 +130,12 @@ impl Freshness {
 pub enum SourceCheck {
     /// By a check that began after the submit did.
     AtSubmit,
-    /// By the latest periodic check.
+    /// By the latest periodic check, which the table's administrator has accepted as enough.
     Periodic,
     /// The source did not answer in time. The job gives estimates, and its exact answer waits for the check.
     Pending,
+    /// The source is too large to check before the first estimate. Only the exact answer waits for its check.
+    BesideScan,
 }
 
 /// What kind of error ended a job, where a client can act on that.

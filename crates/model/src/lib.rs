@@ -36,7 +36,7 @@ mod zones;
 pub use block_set::BlockSet;
 pub use cut::Cut;
 pub use failure::{Failure, abridge, may_be_abridged};
-pub use following::{Freshness, SourceCheck};
+pub use following::{Freshness, SourceCheck, age_note};
 pub use ids::{BlockId, EXTREME_LEVEL, JobId, Level, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
 pub use memo::Memo;

@@ -62,6 +62,10 @@ pub struct JobState {
     pub departed_costs: Costs,
     /// How the job ended. No job state follows one that has this.
     pub ending: Option<Ending>,
+    /// Whether a check has shown that the job's tables were current at its submit. A successor's own check would also see
+    /// later changes, and fail the job for them. The node sets this in what it stores.
+    #[serde(deserialize_with = "firstlight_model::stored::since::<7, _, _>")]
+    pub were_tables_current: bool,
 }
 
 impl JobState {
@@ -93,6 +97,7 @@ impl JobState {
             costs: BTreeMap::new(),
             departed_costs: Costs::default(),
             ending: None,
+            were_tables_current: false,
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::{Event, StopReason};
-use firstlight_model::{Failure, TargetFrontier};
+use firstlight_model::{Failure, SourceCheck, TargetFrontier};
 use firstlight_protocol::{
     Coordinator, CoordinatorAction, CoordinatorStart, Ending, JobState, NodeVerdict, REFRESH_MAX, Reason, Time,
 };
@@ -80,6 +80,8 @@ struct CoordinatorDriver {
     /// The `seq` of the last cut whose windows were emitted, and the provisional event for its open windows.
     provisional: (u64, Option<EncodedEvent>),
     file_check: FileCheck,
+    /// That check, and then the one of large tables.
+    exact_check: FileCheck,
     /// The slow actions in progress. Dropping the driver cancels them.
     pending_actions: FuturesUnordered<BoxFuture<'static, ActionOutcome>>,
 }
@@ -141,6 +143,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
     let latency = LatencyTimers::of(&job.plan, job_state.as_ref());
     let has_published =
         job_state.as_ref().and_then(|it| it.window_progress.as_ref()).is_some_and(|it| it.published.count() > 0);
+    let were_current = job_state.as_ref().is_some_and(|it| it.were_tables_current);
     let mut health = runner.health.changes();
     let mut halts = runner.records.halt_changes();
     let start = CoordinatorStart {
@@ -153,8 +156,15 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
     };
     let coordinator = Coordinator::new(runner.clock.now(), job.spec.clone(), start);
     // The check runs concurrently with the job, so that the first estimate does not wait for it.
-    let file_check = runner.clone().check_files(job.clone(), has_published).boxed().shared();
-    let pending_actions = FuturesUnordered::from_iter([file_check.clone().map(ActionOutcome::FilesChecked).boxed()]);
+    let file_check = runner.clone().check_files(job.clone(), has_published, were_current).boxed().shared();
+    let has_large_tables = job.plan.freshness.values().any(|it| it.check == SourceCheck::BesideScan);
+    let exact_check = match has_large_tables && !were_current && job.plan.continuous.is_none() {
+        true => runner.clone().check_large_tables(job.clone(), file_check.clone()).boxed().shared(),
+        false => file_check.clone(),
+    };
+    // A job that may stop with an estimate has its large tables checked only if it gets to its exact answer.
+    let first_check = if job.plan.options.until_error.is_some() { &file_check } else { &exact_check };
+    let pending_actions = FuturesUnordered::from_iter([first_check.clone().map(ActionOutcome::FilesChecked).boxed()]);
     let mut driver = CoordinatorDriver {
         runner: runner.clone(),
         ticket: TicketHolder::new(runner.waitlist.clone(), job.clone()),
@@ -171,6 +181,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         last_event: None,
         latency,
         file_check,
+        exact_check,
         late_notice_at: None,
         is_cancelled: false,
         stop_timer: None,
@@ -334,7 +345,7 @@ impl CoordinatorDriver {
                 self.coordinator.on_stored();
                 self.enforce_stop_timeout();
             }
-            ActionOutcome::ExactAnswerIsLate if self.file_check.peek().is_none() => {
+            ActionOutcome::ExactAnswerIsLate if self.exact_check.peek().is_none() => {
                 self.late_notice_at = None;
                 self.claim.publish(JobUpdate::Status(events::unchecked_event()))
             }
@@ -381,12 +392,18 @@ impl CoordinatorDriver {
                 // Only the write that ends the job saves an answer.
                 let mut answer = if job_state.ending.is_some() { self.answer.take() } else { None };
                 // An answer is exact only if its files are confirmed. Without that, it only satisfies `until_error`.
-                if job_state.ending == Some(Ending::Finished) && self.file_warnings().is_none() {
+                let is_confirmed = self.exact_check.peek().is_some_and(Result::is_ok);
+                job_state.were_tables_current |= is_confirmed;
+                let is_unconfirmed = job_state.ending == Some(Ending::Finished) && !is_confirmed;
+                if is_unconfirmed {
                     job_state.ending = Some(Ending::Stopped);
                     answer.iter_mut().for_each(|answer| answer.reason = Some(StopReason::UntilError));
                 }
-                let warnings = || self.file_warnings().unwrap_or_else(|| vec![events::UNCHECKED.to_owned()]);
-                let answer = answer.map(|answer| ArrowAnswer { warnings: warnings(), ..answer });
+                let mut warnings = self.file_warnings().unwrap_or_default();
+                if is_unconfirmed || self.file_warnings().is_none() {
+                    warnings.push(events::UNCHECKED.to_owned());
+                }
+                let answer = answer.map(|answer| ArrowAnswer { warnings, ..answer });
                 let rows = self.external_rows.clone();
                 let storing = runner.clone().store(job.clone(), self.version, *job_state, answer, rows);
                 let outcome = storing.map(|outcome| match outcome {
@@ -400,7 +417,8 @@ impl CoordinatorDriver {
                     let notice = sleep(FILE_CHECK_NOTICE_AFTER).map(|()| ActionOutcome::ExactAnswerIsLate);
                     self.pending_actions.push(notice.boxed());
                 }
-                let finishing = runner.clone().finish(job.clone(), commit, partial_results, self.file_check.clone());
+                let check = if commit.complete { &self.exact_check } else { &self.file_check };
+                let finishing = runner.clone().finish(job.clone(), commit, partial_results, check.clone());
                 self.pending_actions.push(finishing.map(|outcome| ActionOutcome::Finished(Box::new(outcome))).boxed());
             }
             CoordinatorAction::EmitWindows { commit, partial_results, first_seq } => {

@@ -63,7 +63,11 @@ fn as_of(plan: &Plan) -> BTreeMap<String, AsOf> {
     let of_table = |table: &PinnedTable| {
         let freshness = plan.freshness.get(&table.name);
         let time = freshness.map_or(plan.submitted, |freshness| freshness.time);
-        let current = freshness.is_none_or(|freshness| freshness.check == SourceCheck::AtSubmit);
+        let current = freshness.is_none_or(|freshness| match freshness.check {
+            SourceCheck::AtSubmit => true,
+            SourceCheck::BesideScan => plan.options.until_error.is_none(),
+            SourceCheck::Periodic | SourceCheck::Pending => false,
+        });
         let version = freshness.and_then(|it| it.commit.clone()).unwrap_or_else(|| table.version.to_string());
         (table.name.clone(), AsOf { version, time, current })
     };

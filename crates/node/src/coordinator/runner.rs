@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_compute::Precision;
-use firstlight_model::Failure;
+use firstlight_model::{Failure, SourceCheck};
 use firstlight_protocol::{Commit, Ending, JobState, Verdict, lineage};
 use firstlight_storage::meta::Version;
 use firstlight_storage::objects::{outlasting_outages, unanswering_stores};
@@ -247,26 +247,31 @@ impl CoordinatorRunner {
         self: Arc<Self>,
         job: Arc<Job>,
         has_published: bool,
+        were_current: bool,
     ) -> Result<Vec<String>, Failure> {
         let check = || async {
             if job.plan.continuous.is_none() {
-                return self.catalog.confirm(&job.plan).await;
+                if !were_current {
+                    self.catalog.confirm(&job.plan, SourceCheck::Pending).await?;
+                }
+                return self.catalog.warnings(&job.plan).await;
             }
             // A continuous job has its own copy of its tables. A published window proves that its build can load it.
             let is_proven = has_published
                 && self.records.plan_and_build(job.id).await?.is_some_and(|(planned_by, _)| planned_by == BUILD);
             if is_proven { Ok(Vec::new()) } else { self.loader.try_program(&job).await.map(|_| Vec::new()) }
         };
-        // An outage says nothing about the files, so retry without limit. The driver drops this future when the job
-        // ends.
-        loop {
-            match retry_transient(check).await {
-                Err(why) if why.is_retryable() => {
-                    tracing::warn!(job = %job.id, %why, "cannot check the tables' files yet")
-                }
-                outcome => return outcome,
-            }
-        }
+        until_checked(&job, check).await
+    }
+
+    /// Adds to the `file_check` what only an exact answer waits for: the check of the job's large tables.
+    pub(super) async fn check_large_tables(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        file_check: FileCheck,
+    ) -> Result<Vec<String>, Failure> {
+        let warnings = file_check.await?;
+        until_checked(&job, || self.catalog.confirm(&job.plan, SourceCheck::BesideScan)).await.map(|()| warnings)
     }
 
     /// Combines the reducers' partial results at `commit` into one answer, on the compute pool.
@@ -357,6 +362,19 @@ async fn await_unless_a_store_is_away(mut file_check: FileCheck) -> Result<(), F
             Ok(outcome) => return outcome.map(drop),
             Err(_) if unanswering_stores().is_empty() => {}
             Err(_) => return Ok(()),
+        }
+    }
+}
+
+/// An outage says nothing about the files, so this retries without limit. The driver drops it when the job ends.
+async fn until_checked<T, Check: Future<Output = Result<T, Failure>>>(
+    job: &Job,
+    check: impl Fn() -> Check,
+) -> Result<T, Failure> {
+    loop {
+        match retry_transient(&check).await {
+            Err(why) if why.is_retryable() => tracing::warn!(job = %job.id, %why, "cannot check the tables' files yet"),
+            outcome => return outcome,
         }
     }
 }

@@ -11,7 +11,7 @@ use chrono::Utc;
 use firstlight_compute::budget;
 use firstlight_model::api::{RESUBMITS_MAX, Submission};
 use firstlight_model::saved::Session;
-use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, SqlEdition, Work, abridge, mix};
+use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, SourceCheck, SqlEdition, Work, abridge, mix};
 use firstlight_programs::schema_of_commands;
 use firstlight_sql::{self as sql, CatalogStatement, JoinedRows, Planned, Request, WindowCall};
 use firstlight_storage::objects;
@@ -206,7 +206,8 @@ impl Planner {
             statement.unless_quarantined(&self.records, copying).await?;
         }
         // Windows are final, so no check may be left for later.
-        self.catalog.confirm(plan).await.map(drop)
+        self.catalog.confirm(plan, SourceCheck::Pending).await?;
+        self.catalog.confirm(plan, SourceCheck::BesideScan).await
     }
 
     /// What a planner needs to know of a submit, and of the cluster.

@@ -1,7 +1,7 @@
 //! Compares a table with its source, and publishes a new version if they differ.
 //!
 //! A small table is checked by whichever node plans a query of it. A larger one is checked only by the first member,
-//! which other nodes ask through the table's entry.
+//! which other nodes ask through the table's entry, unless a poll of its log shows that nothing has changed.
 //!
 //! Invariant: a version is published only if the entry still has the version that was read before the source was listed.
 //! So however many nodes check at once, or freeze while they do, a table never goes back to an earlier state.
@@ -44,6 +44,8 @@ pub(super) struct Checks {
     polls: SingleFlight<SourceState>,
     /// By the table's name.
     refreshes: SingleFlight<Option<CatalogEntry>>,
+    /// By the table's name, the checks that this node has asked the first member for.
+    requests: SingleFlight<Option<CatalogEntry>>,
     /// When this node last found each version to be current. Storing that would take a write for every query.
     last_current: Cache<TableVersion, DateTime<Utc>>,
 }
@@ -51,7 +53,8 @@ pub(super) struct Checks {
 impl Default for Checks {
     fn default() -> Self {
         let last_current = Cache::new(REMEMBERED_POLLS);
-        Checks { polls: SingleFlight::default(), refreshes: SingleFlight::default(), last_current }
+        let (polls, refreshes, requests) = Default::default();
+        Checks { polls, refreshes, requests, last_current }
     }
 }
 
@@ -108,7 +111,14 @@ impl Catalog {
         let mut succession = Succession::Unchanged;
         for pin in pins.into_iter().filter(|_| failure.may_be_of_changed_source()) {
             let Ok(name) = normalised_name(&pin.name) else { continue };
-            let Ok(Some(entry)) = retry_transient(|| self.checked_entry(&name)).await else { continue };
+            // A large table's check is costly, and has most likely just been made.
+            let look = || async {
+                match self.entry(&name).await? {
+                    Some(entry) if !entry.source.is_polled && entry.version != pin.version => Ok(Some(entry)),
+                    _ => self.checked_entry(&name).await,
+                }
+            };
+            let Ok(Some(entry)) = retry_transient(look).await else { continue };
             if entry.source.loss.is_some() || entry.source.error.is_some() {
                 succession = succession.max(Succession::Broken);
             } else if entry.version != pin.version {
@@ -151,7 +161,7 @@ impl Catalog {
                 _ => unless_away(&*source, path, self.store.unless_away(self.refresh(name))).await?,
             }
         } else {
-            match unless_away(&*source, path, self.store.unless_away(self.ask_first_member(name))).await {
+            match unless_away(&*source, path, self.check_large(name, &table, entry)).await {
                 Err(failure) if failure.is_retryable() => return Ok(Checked::Unknown(failure)),
                 outcome => outcome?,
             }
@@ -172,6 +182,29 @@ impl Catalog {
         let (source, definition, commit) = (table.source()?, table.definition(), known.commit.clone());
         let key = format!("{} {:?}", definition.path, (&definition.snapshot, &commit));
         self.checks.polls.run(&key, async move { source.poll(commit).await }).await
+    }
+
+    /// The callers on this node share one poll or one request, and the first member makes one check for all nodes.
+    async fn check_large(
+        self: &Arc<Self>,
+        name: &str,
+        table: &Table,
+        entry: &CatalogEntry,
+    ) -> Result<Option<CatalogEntry>, Failure> {
+        if self.is_log_unchanged(table, &entry.source).await {
+            return Ok(Some(entry.clone()));
+        }
+        let (this, table) = (self.clone(), name.to_owned());
+        let request = async move { this.ask_first_member(&table).await };
+        self.store.unless_away(self.checks.requests.run(name, request.boxed())).await
+    }
+
+    /// A poll costs a folder as much as a snapshot does, and a log far less.
+    async fn is_log_unchanged(&self, table: &Table, known: &SourceRecord) -> bool {
+        match (&known.commit, known.state) {
+            (Some(_), Some(state)) if !table.is_outdated() => self.poll(table, known).await == Ok(state),
+            _ => false,
+        }
     }
 
     /// Has the first member check a table out of turn, and waits until it has.
@@ -212,13 +245,7 @@ impl Catalog {
     /// `None` if the `former` version has been replaced meanwhile, perhaps from a later listing than this one.
     async fn refresh_from(&self, name: &str, former: CatalogEntry) -> Result<Option<CatalogEntry>, Failure> {
         let (began, previous) = (Utc::now(), self.files_of(name, former.version).await?);
-        // A poll costs a folder as much as a snapshot does, and a log far less.
-        let is_unchanged = match (&former.source.commit, former.source.state) {
-            (Some(_), Some(state)) if !previous.is_outdated() => {
-                self.poll(&previous, &former.source).await == Ok(state)
-            }
-            _ => false,
-        };
+        let is_unchanged = self.is_log_unchanged(&previous, &former.source).await;
         let (occasion, key) = (former.source.occasion(), former.sample.and_then(|sample| sample.design.key));
         let stored_parts = previous.stored_parts().to_vec();
         let snapshot = move || {
@@ -234,15 +261,16 @@ impl Catalog {
             Ok((snapshot, key))
         };
         let outcome = if is_unchanged { Ok(None) } else { run_blocking(snapshot).await.map(Some) };
+        let has_changed = matches!(&outcome, Ok(Some((snapshot, _))) if snapshot.table.version() != former.version);
+        let changes_in_a_row = former.source.changes_after(has_changed);
         let (source, successor) = match outcome {
             Ok(None) => (former.source.confirmed(began), None),
             Ok(Some((snapshot, key))) => {
                 let source = former.source.with_snapshot(&snapshot, began);
-                let is_new = snapshot.table.version() != former.version;
-                (
-                    source,
-                    if is_new { Some((self.store_successor(snapshot.table, &stored_parts).await?, key)) } else { None },
-                )
+                match has_changed {
+                    true => (source, Some((self.store_successor(snapshot.table, &stored_parts).await?, key))),
+                    false => (source, None),
+                }
             }
             Err(failure) if failure.is_retryable() => return Err(failure),
             Err(failure) => (former.source.with_failure(failure), None),
@@ -251,7 +279,8 @@ impl Catalog {
         while let Some((version, stored)) = self.stored_entry(name).await?
             && stored.generation == former.generation
         {
-            let source = SourceRecord { checks_wanted: stored.source.checks_wanted, ..source.clone() };
+            let source =
+                SourceRecord { checks_wanted: stored.source.checks_wanted, changes_in_a_row, ..source.clone() };
             let entry = match &successor {
                 Some((table, key)) => {
                     let sampling = SampleRecord::options_of(stored.sample.as_ref());

@@ -1,13 +1,13 @@
 //! Gives a new job the latest versions of its tables, and says how current they are.
 //!
-//! Invariant: an exact answer lacks no file that its table's source had at the time which the job names, unless a warning
-//! names that file.
+//! Invariant: an exact answer lacks no file that its table's source had at the submit, unless a warning names that file.
+//! For a large table that was given `--check-every`, that holds of the time which the job names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chrono::Utc;
-use firstlight_model::{Failure, Freshness, PinnedTable, Plan, SourceCheck};
+use firstlight_model::{Failure, Freshness, PinnedTable, Plan, SourceCheck, age_note};
 use firstlight_sql::Tables;
 use firstlight_storage::streams::StreamTable;
 use firstlight_storage::tables::Table;
@@ -86,11 +86,10 @@ impl Catalog {
         Ok(latest)
     }
 
-    /// Makes the checks that a job's submit could not wait for, and fails if one shows that its version was not current.
-    /// Returns the warnings that its answers must carry.
-    pub(crate) async fn confirm(self: &Arc<Self>, plan: &Plan) -> Result<Vec<String>, Failure> {
+    /// Makes the checks of this `kind` that a job's submit left for later. Fails if one shows that its version was not current.
+    pub(crate) async fn confirm(self: &Arc<Self>, plan: &Plan, kind: SourceCheck) -> Result<(), Failure> {
         for pin in plan.tables() {
-            if plan.freshness.get(&pin.name).is_some_and(|freshness| freshness.check == SourceCheck::Pending)
+            if plan.freshness.get(&pin.name).is_some_and(|freshness| freshness.check == kind)
                 && let Some(entry) = self.checked_entry(&pin.name.to_lowercase()).await?
             {
                 entry.source.refuse_if_stuck(&pin.name)?;
@@ -99,8 +98,16 @@ impl Catalog {
                 }
             }
         }
-        let halts = self.halt_warnings(plan).await?;
-        Ok(plan.freshness.values().flat_map(|freshness| freshness.warnings.clone()).chain(halts).collect())
+        Ok(())
+    }
+
+    /// The warnings that a job's answers must carry. What a job saves is used by those who never saw its `as_of`.
+    pub(crate) async fn warnings(self: &Arc<Self>, plan: &Plan) -> Result<Vec<String>, Failure> {
+        let of_files = plan.freshness.values().flat_map(|freshness| freshness.warnings.clone());
+        let is_saved_old = |it: &Freshness| it.check == SourceCheck::Periodic && plan.options.output.is_some();
+        let ages = plan.freshness.iter().filter(|(_, it)| is_saved_old(it)).map(|(name, it)| age_note(name, it.time));
+        let warnings = Vec::from_iter(of_files.chain(ages));
+        Ok([warnings, self.halt_warnings(plan).await?].concat())
     }
 
     /// The entry of an added table that a job which is submitted now is to read.
@@ -108,8 +115,9 @@ impl Catalog {
         let (asked, stored_name) = (Utc::now(), name.to_lowercase());
         let Some(entry) = self.entry(&stored_name).await? else { return Ok(None) };
         let is_outdated = self.files_of(name, entry.version).await?.is_outdated();
-        let (time, check, entry) = if entry.source.needs_no_check() && !is_outdated {
-            (self.last_current(&entry), SourceCheck::Periodic, entry)
+        let check = entry.source.check_for_a_job();
+        let (time, check, entry) = if check != SourceCheck::AtSubmit && !is_outdated {
+            (self.last_current(&entry), check, entry)
         } else {
             match self.check(&stored_name, &entry, Patience::Brief).await? {
                 Checked::Entry(entry) => (asked, SourceCheck::AtSubmit, *entry),

@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::api::{FollowOptions, SourceSummary, TableDefinition};
-use firstlight_model::{Failure, TableVersion, stored};
+use firstlight_model::{Failure, SourceCheck, TableVersion, stored};
 use firstlight_storage::tables::{Occasion, Snapshot, SourceState, Table};
 use serde::{Deserialize, Serialize};
 
 /// Once a periodic check is this late, as after an outage, queries no longer make do with the last one.
 const OVERDUE_AFTER: Duration = Duration::from_secs(10 * 60);
+
+/// After so many requested checks in a row have found a change, jobs wait for the next one before they start. Otherwise a
+/// table that changes faster than it is checked would have each job submitted again without end.
+const CHANGES_IN_A_ROW_MAX: u8 = 2;
 
 /// A table's options, and the outcome of its latest check. The default is that of a table from before there were checks.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +44,9 @@ pub(super) struct SourceRecord {
     /// For a saved table that has been sealed, the digest of its list of files.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub(super) files_digest: Option<u128>,
+    /// How many requested checks of a large table have found a change, since any check found none.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    pub(super) changes_in_a_row: u8,
 }
 
 impl SourceRecord {
@@ -104,16 +111,32 @@ impl SourceRecord {
         self.checked_at.map_or(Duration::MAX, |time| (Utc::now() - time).abs().to_std().unwrap_or_default())
     }
 
-    /// Whether a query may take the table as the periodic checks have left it.
-    pub(super) fn needs_no_check(&self) -> bool {
-        !self.is_polled && (self.error.is_some() || self.age() < self.options.period() + OVERDUE_AFTER)
+    /// What [`SourceRecord::changes_in_a_row`] becomes after the next check.
+    pub(super) fn changes_after(&self, has_changed: bool) -> u8 {
+        let counts = self.is_check_wanted() && !self.is_polled;
+        if has_changed { self.changes_in_a_row.saturating_add(counts.into()) } else { 0 }
+    }
+
+    /// When a new job has the table compared with its source.
+    pub(super) fn check_for_a_job(&self) -> SourceCheck {
+        let is_recent = self.age() < self.options.period() + OVERDUE_AFTER;
+        match self.options.check_every {
+            _ if self.is_polled => SourceCheck::AtSubmit,
+            Some(_) if is_recent || self.error.is_some() => SourceCheck::Periodic,
+            None if is_recent && self.error.is_none() && self.changes_in_a_row < CHANGES_IN_A_ROW_MAX => {
+                SourceCheck::BesideScan
+            }
+            _ => SourceCheck::AtSubmit,
+        }
     }
 
     /// Fails if the table lacks something of its source that it cannot take in. No answer may leave that out.
     pub(super) fn refuse_if_stuck(&self, name: &str) -> Result<(), Failure> {
         let Some(why) = &self.error else { return Ok(()) };
-        let advice =
-            if self.is_polled { String::new() } else { format!("\n`firstlight table wait {name}` checks it again.") };
+        let advice = match self.check_for_a_job() {
+            SourceCheck::Periodic => format!("\n`firstlight table wait {name}` checks it again."),
+            _ => String::new(),
+        };
         Err(Failure::Permanent(format!("table {name} cannot follow its files: {why}{advice}")))
     }
 
