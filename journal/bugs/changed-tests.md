@@ -245,3 +245,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`, and the two tests of a lost index in `tests/api/test_stored_answers.py`, need an index to stay lost. For the same reason, they also touch or remove the table's files, and demand the same. Second reader, by reading: as strict, since only the setup changed.
 - Two tests in `tests/streams/test_first_windows.py`, and `tests/api/test_web.py::test_windows_are_shown_with_the_warnings_of_a_joined_table`, took the `min` of amounts that are text, which [is now refused](tables-amounts-are-ordered-as-text.md). They cast it, and demand the same warnings. For that reason too, the test of [a member that turns into text](tables-member-turns-into-text.md) selects the member, not its `max`. The test of a lake's struct gives `newest_metadata`. Second reader, by reading: as strict.
 - `tests/api/test_retry_after.py::test_the_page_pauses_as_asked_and_then_runs_the_query` missed its banner once, since any other reply clears it. It lets the page's first polls end, holds the later ones, and demands the same. Second reader, by reading: as strict.
+- `tests/external/test_hdfs_changes.py`, the case `one_of_many`: it accepted an old answer that named its time. It now demands the new rows at once, with no `table wait`.
+- The tests of compactions (`tests/support/compacting.py`, `test_changing_folders.py`, `test_unsettled_folders.py`, `test_unrecognised_compactions.py`, `tests/api/test_following.py`, `tests/faults/test_living_table.py`): their tables are added with `--overlaps compaction`, since the default now refuses. No assertion, workload or limit changed. `test_overlapping_files.py` tests the default. `test_an_append_beside_an_expiry_loses_no_row` demands the refusal, and then the same count with `--overlaps append`.
+- `tests/sql/test_unsettled_folders.py::test_a_partition_is_read_while_the_files_of_another_keep_expiring`: its failure is given as text. pytest abridges any other value, which could cut out the words that mark the known bug.

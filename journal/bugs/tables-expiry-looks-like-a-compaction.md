@@ -1,6 +1,6 @@
 # An append of repetitive rows beside an expiry is taken for a compaction
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new, in `6bb287f8`
 - **Found by:** a tester of the fix
@@ -10,3 +10,5 @@
 
 **Cause.** The new file has exactly the size of the expired one and its neighbour, and all of that neighbour's rows. Their compaction would leave
 [the same bytes](../696-compactions-that-nobody-saw-start.md). The rule that a deletion makes equal rows a compaction extends this to files of one value.
+
+**Fix.** Files that overlap [refuse queries](../841-only-the-owner-knows-a-compaction.md), until one side is gone or `--overlaps` says what they are.

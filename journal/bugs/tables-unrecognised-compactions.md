@@ -17,4 +17,4 @@ The large partition has no test.
 
 **Tried.** [Three more kinds are recognised](../696-compactions-that-nobody-saw-start.md): a first output at `table add`, a merge of distant files that has
 already lost an input, and one of equal rows once an input has gone. A copy of one file, and an output with other values, leave the same bytes
-as an append. A large partition is still not traced.
+as an append. A large partition is still not traced. Those that are recognised now [refuse queries](../841-only-the-owner-knows-a-compaction.md) by default; refusing these too would refuse ordinary appends.

@@ -177,6 +177,7 @@ class Cluster(SinkRequests):
         # Off by default: see `FollowOptions::follow_removals` in crates/model/src/following.rs.
         follow_removals: bool | None = None,
         check_every: str | None = None,
+        overlaps: str | None = None,
         snapshot: int | str | None = None,
         # Off by default: see `TableDefinition::newest_metadata` in crates/model/src/api/tables.rs.
         newest_metadata: bool = False,
@@ -199,9 +200,10 @@ class Cluster(SinkRequests):
         the sample holds all the rows of an id or none, so its distinct counts and aggregates by it have intervals.
         A large table also samples up to `sample_ids` ids by itself, which is 2 by default.
 
-        The table takes in new files by itself: a small one for every query, and a larger one each `check_every`, which
-        is "1m" by default. With `follow_removals` it also drops the files that are gone. Adding it again, with the same
-        path, keeps the options that are left out, unless `reset` is true.
+        The table takes in new files by itself, for every exact answer. If `check_every` is given, such as "1m", a large
+        table does so only that often. With `follow_removals` it also drops the files that are gone. Queries are refused
+        while new files have the rows of older ones, unless `overlaps` says that those are an "append" or a
+        "compaction". Adding it again, with the same path, keeps the options that are left out, unless `reset` is true.
 
         A Delta Lake or Iceberg table follows its log, unless `snapshot` names a version, a snapshot, a tag or a branch.
         An Iceberg root whose commits only a catalog knows needs `newest_metadata`, which may read one that failed.
@@ -221,7 +223,12 @@ class Cluster(SinkRequests):
         lines = {"encoding": encoding, "skip_lines": skip_lines, "keep_empty_rows": keep_empty_rows}
         lines |= {} if keep_totals is None else {"keep_totals": keep_totals}
         sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by, "sample_ids": sample_ids}
-        following = {"follow_removals": follow_removals, "check_every": check_every, "reset": reset}
+        following = {
+            "follow_removals": follow_removals,
+            "check_every": check_every,
+            "overlaps": overlaps,
+            "reset": reset,
+        }
         body = json.dumps(definition | {"text": text | lines} | sampling | following).encode()
         abandoned: list[str] = []
         while True:

@@ -197,7 +197,7 @@ def test_rows_count_once_at_every_step_of_a_compaction(cluster, tmp_path, suffix
 
     for part in range(5):
         write(f"part-{part}", range(100 * part, 100 * part + 100))
-    cluster.add_table("t", tmp_path, follow_removals=True)
+    cluster.add_table("t", tmp_path, follow_removals=True, overlaps="compaction")
     total = sum(range(500))
     for output in range(outputs):
         write(f"merged-{output}", range(399 - output, -1, -outputs))
@@ -215,7 +215,7 @@ def test_rows_count_once_at_every_step_of_a_compaction(cluster, tmp_path, suffix
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
 def test_a_compaction_may_have_inputs_that_are_as_new_as_its_output(cluster, tmp_path, suffix):
-    cluster.add_table("t", folder_of(tmp_path, {f"1.{suffix}": content(suffix, [1])}))
+    cluster.add_table("t", folder_of(tmp_path, {f"1.{suffix}": content(suffix, [1])}), overlaps="compaction")
     folder_of(tmp_path, {f"2.{suffix}": content(suffix, [2]), f"all.{suffix}": content(suffix, [1, 2])})
     assert answer(cluster)[0] == 3
     (tmp_path / f"1.{suffix}").unlink()
@@ -227,7 +227,7 @@ def test_a_new_file_with_the_size_and_bounds_of_older_ones_is_no_compaction_unle
     cluster, tmp_path, suffix
 ):
     folder_of(tmp_path, {f"a.{suffix}": content(suffix, [1, 2]), f"b.{suffix}": content(suffix, [3, 9])})
-    cluster.add_table("t", tmp_path)
+    cluster.add_table("t", tmp_path, overlaps="compaction")
     folder_of(tmp_path, {f"c.{suffix}": content(suffix, [1, 2, 4, 9])})
     assert answer(cluster) == (31, "")
     folder_of(tmp_path, {f"d.{suffix}": content(suffix, [1, 2, 3, 9])})
@@ -256,7 +256,9 @@ def write_numbered(folder, stem: str, suffix: str, parts, first: int = 0):
     ],
 )
 def test_a_compaction_is_recognised_by_its_rows(cluster, tmp_path, suffix, inputs, outputs):
-    cluster.add_table("t", write_numbered(tmp_path, "part", suffix, QUARTERS), follow_removals=True)
+    cluster.add_table(
+        "t", write_numbered(tmp_path, "part", suffix, QUARTERS), follow_removals=True, overlaps="compaction"
+    )
     for number, rows in enumerate(outputs):
         write_numbered(tmp_path, "merged", suffix, [rows], number)
         total, warning = answer(cluster)
@@ -268,7 +270,9 @@ def test_a_compaction_is_recognised_by_its_rows(cluster, tmp_path, suffix, input
 
 
 def test_a_compaction_may_spell_its_text_otherwise(cluster, tmp_path):
-    cluster.add_table("t", write_numbered(tmp_path, "part", "csv", QUARTERS), follow_removals=True)
+    cluster.add_table(
+        "t", write_numbered(tmp_path, "part", "csv", QUARTERS), follow_removals=True, overlaps="compaction"
+    )
     write_numbered(tmp_path, "merged", "csv", [[f'"{n}"' for n in range(2000)]])
     for number in range(4):
         assert answer(cluster)[0] == sum(range(2000))
@@ -278,7 +282,7 @@ def test_a_compaction_may_spell_its_text_otherwise(cluster, tmp_path):
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
 def test_a_compaction_that_drops_rows_is_held_back(cluster, tmp_path, suffix):
-    cluster.add_table("t", write_numbered(tmp_path, "part", suffix, QUARTERS))
+    cluster.add_table("t", write_numbered(tmp_path, "part", suffix, QUARTERS), overlaps="compaction")
     write_numbered(tmp_path, "merged", suffix, [range(1900)])
     assert answer(cluster)[0] == sum(range(2000))
     for number in range(4):
@@ -292,7 +296,7 @@ def test_a_compaction_that_drops_rows_is_held_back(cluster, tmp_path, suffix):
 def test_a_table_may_be_added_in_the_middle_of_a_compaction(cluster, tmp_path, suffix):
     write_numbered(tmp_path, "part", suffix, [*QUARTERS, range(2000)])
     for reset, times in [(None, 1), (True, 2)]:
-        cluster.add_table(f"first_{suffix}", tmp_path, reset=reset)
+        cluster.add_table(f"first_{suffix}", tmp_path, reset=reset, overlaps="compaction")
         assert answer(cluster, SUM.replace("FROM t", f"FROM first_{suffix}"))[0] == times * sum(range(2000))
 
 

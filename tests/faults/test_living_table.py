@@ -81,7 +81,9 @@ def test_every_answer_is_right_for_the_version_that_it_names(firstlight, tmp_pat
     folder_of(log.folder, {f"padding/{n}.csv": "" for n in range(1000 if size == "large" else 0)})
 
     with running_cluster(firstlight, tmp_path, nodes=3, **SMALL) as cluster:
-        cluster.add_table("scans", log.folder, sample="1/4", follow_removals=True, check_every="1s")
+        cluster.add_table(
+            "scans", log.folder, sample="1/4", follow_removals=True, check_every="1s", overlaps="compaction"
+        )
         with Analysts(cluster) as analysts:
             log.pause = analysts.await_an_answer
             for day in range(1, DAYS):

@@ -37,7 +37,7 @@ def small_files(cluster, folder: Path, sizes: list[int]) -> list[pa.Table]:
     batches = [batch(number, rows) for number, rows in enumerate(sizes)]
     for number, rows in enumerate(batches):
         write(folder, f"part-{number}.parquet", rows)
-    cluster.add_table("t", folder, reset=True, follow_removals=True)
+    cluster.add_table("t", folder, reset=True, follow_removals=True, overlaps="compaction")
     return batches
 
 
@@ -169,7 +169,7 @@ def test_a_compaction_is_recognised_whoever_wrote_its_bounds(cluster, tmp_path, 
     for number, rows in enumerate(batches):
         write_by(are_inputs_new, f"part-{number}.parquet", rows)
         if number == (1 if are_inputs_new else 3):
-            cluster.add_table("t", tmp_path, reset=True, follow_removals=True)
+            cluster.add_table("t", tmp_path, reset=True, follow_removals=True, overlaps="compaction")
     write_by(not are_inputs_new, "whole.parquet", pa.concat_tables(batches[2:] if are_inputs_new else batches[::2]))
     assert_each_once(cluster, batches)
 

@@ -7,7 +7,7 @@ from support.binary import Firstlight
 from support.bugs import control, known_bug
 from support.cluster import running_cluster
 from support.files import SMALL, folder_of
-from support.landing import exact, write
+from support.landing import ending, exact, write
 
 LIKE_AN_APPEND = known_bug("tables-unrecognised-compactions", match="(1000|2100) rows count twice")
 
@@ -34,7 +34,7 @@ def test_a_compaction_that_is_under_way_doubles_no_row(tmp_path, output, is_befo
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
         if is_before_the_add:
             write(folder, "rolled-up.parquet", output)
-        cluster.add_table("t", folder, follow_removals=True)
+        cluster.add_table("t", folder, follow_removals=True, overlaps="compaction")
         if not is_before_the_add:
             write(folder, "rolled-up.parquet", output)
         [found] = exact(cluster, "SELECT count(*) AS n, count(DISTINCT id) AS ids FROM t")
@@ -44,7 +44,6 @@ def test_a_compaction_that_is_under_way_doubles_no_row(tmp_path, output, is_befo
 
 @pytest.mark.parametrize("depots", [1, 5])
 @pytest.mark.parametrize("new_rows", [600, pytest.param(610, id="control")])
-@known_bug("tables-expiry-looks-like-a-compaction", match="300 rows are missing")
 def test_an_append_beside_an_expiry_loses_no_row(tmp_path, depots, new_rows):
     def scans(count: int) -> str:
         return "depot,n\n" + "".join(f"D{number % depots},1\n" for number in range(count))
@@ -57,5 +56,8 @@ def test_an_append_beside_an_expiry_loses_no_row(tmp_path, depots, new_rows):
         folder_of(folder, {"4.csv": scans(new_rows)})
         (folder / "0.csv").unlink()
         cluster.up()
+        if new_rows == 600:
+            assert "--overlaps append" in ending(cluster, "SELECT count(*) AS n FROM t")["message"]
+            cluster.add_table("t", folder, overlaps="append")
         [found] = exact(cluster, "SELECT count(*) AS n FROM t")
         assert found["n"] == 900 + new_rows, f"{900 + new_rows - found['n']} rows are missing"

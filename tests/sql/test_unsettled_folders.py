@@ -144,7 +144,7 @@ def test_adding_a_table_again_leaves_an_open_file_for_later(cluster, tmp_path):
 def test_a_compaction_whose_rows_are_all_the_same(cluster, tmp_path, second):
     """The first deletion shows that it was no append."""
     files = {"a.csv": "id\n1\n", "b.csv": "id\n1\n", "c.csv": f"id\n{second}\n"}
-    cluster.add_table("t", folder_of(tmp_path, files), reset=True, follow_removals=True)
+    cluster.add_table("t", folder_of(tmp_path, files), reset=True, follow_removals=True, overlaps="compaction")
     folder_of(tmp_path, {"m.csv": f"id\n1\n1\n{second}\n"})
     for name in "ab":
         (tmp_path / f"{name}.csv").unlink()
@@ -234,7 +234,7 @@ def test_a_partition_is_read_while_the_files_of_another_keep_expiring(cluster, t
         for _ in range(30):
             last = ending(cluster, "SELECT count(id) AS n FROM t WHERE day = 1")
             assert not (expires and stop.is_set()), "it waited for the expiry to end"
-            assert last.get("rows") == [{"n": 100}], last
+            assert last.get("rows") == [{"n": 100}], str(last)
     finally:
         limit.cancel()
         stop.set()

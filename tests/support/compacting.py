@@ -15,7 +15,7 @@ class Folder:
         self.cluster, self.path, self.suffix, self.ids = cluster, path, suffix, {}
         for number, name in enumerate("abcd"):
             self.append(name, number)
-        cluster.add_table("t", path, reset=True, follow_removals=follow_removals)
+        cluster.add_table("t", path, reset=True, follow_removals=follow_removals, overlaps="compaction")
 
     def file(self, name: str) -> Path:
         return self.path / f"{name}.{self.suffix}"

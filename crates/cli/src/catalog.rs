@@ -9,15 +9,15 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use firstlight_client::Client;
 use firstlight_model::api::{
-    Continuation, FollowOptions, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary, TableDefinition,
-    TableSummary,
+    Continuation, FollowOptions, NewTable, Overlaps, SampleOptions, SampleShare, SampleState, SampleSummary,
+    TableDefinition, TableSummary,
 };
 use firstlight_model::upload::{UPLOAD_BYTES_MAX, UPLOAD_TOO_LARGE, Upload};
 
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table, counted, grouped};
 use crate::paths::absolute;
-use crate::text_flags::TextFlags;
+use crate::text_flags::{TextFlags, parse_word};
 
 /// `table wait` polls with exponential backoff between these two pauses.
 const WAIT_POLL_MIN: Duration = Duration::from_millis(20);
@@ -137,6 +137,9 @@ pub struct FollowFlags {
     /// How often to look for changes [default: 1m]. If it is given, a large table is no longer checked for each exact answer
     #[arg(long, value_name = "PERIOD", value_parser = humantime::parse_duration)]
     check_every: Option<Duration>,
+    /// What new files are if they have the rows of older ones: new records, or a compaction of those [default: refuse]
+    #[arg(long, value_name = "refuse|append|compaction", value_parser = parse_word::<Overlaps>)]
+    overlaps: Option<Overlaps>,
 }
 
 impl TableCommand {
@@ -166,8 +169,8 @@ impl TableCommand {
                     ..definition(&path, schema, skip_bad_records, *text)?
                 };
                 let sampling = SampleOptions { sample, sample_seed, sample_by, sample_ids };
-                let following =
-                    FollowOptions { follow_removals: following.follow_removals, check_every: following.check_every };
+                let FollowFlags { follow_removals, check_every, overlaps } = following;
+                let following = FollowOptions { follow_removals, check_every, overlaps };
                 let table =
                     remote.client()?.add_table(&name, &NewTable { definition, sampling, following, reset }).await?;
                 warn_of_source(&table);

@@ -79,7 +79,7 @@ impl TextFlags {
     }
 }
 
-fn parse_word<Word: serde::de::DeserializeOwned>(text: &str) -> Result<Word, serde_json::Error> {
+pub fn parse_word<Word: serde::de::DeserializeOwned>(text: &str) -> Result<Word, serde_json::Error> {
     serde_json::from_value(text.into())
 }
 

@@ -30,6 +30,22 @@ pub struct FollowOptions {
     #[serde(with = "humantime_serde")]
     #[schema(value_type = Option<String>)]
     pub check_every: Option<Duration>,
+    /// What it means if a folder's new files have the rows of older ones.
+    #[serde(deserialize_with = "crate::stored::since::<7, _, _>")]
+    pub overlaps: Option<Overlaps>,
+}
+
+/// What it means if a folder's new files have the rows of older ones. The bytes cannot tell, so only the owner can.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Overlaps {
+    /// It is not known, so queries are refused until one side is deleted.
+    #[default]
+    Refuse,
+    /// They are new records, and every file counts.
+    Append,
+    /// They are a compaction, of which one side counts.
+    Compaction,
 }
 
 impl FollowOptions {
@@ -38,6 +54,7 @@ impl FollowOptions {
         FollowOptions {
             follow_removals: self.follow_removals.or(earlier.follow_removals),
             check_every: self.check_every.or(earlier.check_every),
+            overlaps: self.overlaps.or(earlier.overlaps),
         }
     }
 

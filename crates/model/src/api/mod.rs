@@ -13,7 +13,9 @@ use utoipa::ToSchema;
 pub use self::events::*;
 pub use self::receipts::*;
 pub use self::tables::*;
-pub use crate::following::{AsOf, Continuation, ErrorCode, FollowOptions, RESUBMITS_MAX, RESUBMITTED, SourceSummary};
+pub use crate::following::{
+    AsOf, Continuation, ErrorCode, FollowOptions, Overlaps, RESUBMITS_MAX, RESUBMITTED, SourceSummary,
+};
 use crate::progress::Load;
 pub use crate::sampling::{IdSampleSummary, SampleOptions, SampleShare, SampleState, SampleSummary};
 use crate::saved::Session;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_model::Failure;
-use firstlight_model::api::{NewTable, SampleOptions, SampleShare, TableSummary};
+use firstlight_model::api::{NewTable, Overlaps, SampleOptions, SampleShare, TableSummary};
 use firstlight_model::stored::{decode, encode};
 use firstlight_storage::meta::Put;
 use firstlight_storage::tables::{Occasion, Table, is_same_place, source_of};
@@ -78,11 +78,13 @@ impl Catalog {
         let live =
             OptionFuture::from(definition.continuation.as_mut().map(|it| self.complete(it))).await.transpose()?;
         let (began, sample_by) = (Utc::now(), sampling.sample_by.clone());
-        let orphaned = former.as_ref().filter(|_| occasion == Occasion::Add && previous.is_none());
+        let overlaps = following.overlaps.unwrap_or_default();
+        let is_orphaned = occasion == Occasion::Add && previous.is_none() && overlaps != Overlaps::Append;
+        let orphaned = former.as_ref().filter(|_| is_orphaned);
         let orphaned = orphaned.map(|former| (former.summary.path.clone(), former.source.warnings.clone()));
         let former_key = former.and_then(|former| former.sample?.design.key);
         let index = move || {
-            let snapshot = source_of(&definition)?.snapshot(previous.as_deref(), occasion)?;
+            let snapshot = source_of(&definition)?.snapshot(previous.as_deref(), occasion, overlaps)?;
             if let Some((_, warnings)) = orphaned.filter(|(path, _)| is_same_place(path, &definition.path)) {
                 snapshot.check_compactions_are_kept(&warnings)?;
             }

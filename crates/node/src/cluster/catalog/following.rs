@@ -247,9 +247,10 @@ impl Catalog {
         let (began, previous) = (Utc::now(), self.files_of(name, former.version).await?);
         let is_unchanged = self.is_log_unchanged(&previous, &former.source).await;
         let (occasion, key) = (former.source.occasion(), former.sample.and_then(|sample| sample.design.key));
+        let overlaps = former.source.overlaps();
         let stored_parts = previous.stored_parts().to_vec();
         let snapshot = move || {
-            let snapshot = previous.source()?.snapshot(Some(&previous), occasion)?;
+            let snapshot = previous.source()?.snapshot(Some(&previous), occasion, overlaps)?;
             let key = match key {
                 Some(key) if snapshot.table.version() != previous.version() => {
                     // The survey may meet a file that has gone since the listing, which the next check will not.

@@ -123,10 +123,11 @@ impl Catalog {
     /// been forgotten, such as which files were held back.
     async fn index_source_again(&self, name: &str, version: TableVersion) -> Result<Option<Table>, Failure> {
         let entry = self.entry(&name.to_lowercase()).await?.filter(|entry| entry.version == version);
-        let Some(SourceRecord { definition: Some(definition), .. }) = entry.map(|entry| entry.source) else {
+        let Some(SourceRecord { definition: Some(definition), options, .. }) = entry.map(|entry| entry.source) else {
             return Ok(None);
         };
-        match run_blocking(move || source_of(&definition)?.snapshot(None, Occasion::Add)).await {
+        let overlaps = options.overlaps.unwrap_or_default();
+        match run_blocking(move || source_of(&definition)?.snapshot(None, Occasion::Add, overlaps)).await {
             Err(failure) if failure.is_retryable() => Err(failure),
             outcome => Ok(outcome.ok().map(|snapshot| snapshot.table).filter(|table| table.version() == version)),
         }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_model::{Failure, Freshness, PinnedTable, Plan, SourceCheck, age_note};
@@ -12,9 +13,14 @@ use firstlight_sql::Tables;
 use firstlight_storage::streams::StreamTable;
 use firstlight_storage::tables::Table;
 use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
 
 use super::following::{Checked, Patience};
 use super::{Catalog, CatalogEntry, is_plain};
+
+/// How long a submit waits for one side of an overlap to be deleted, and how often it looks.
+const OVERLAP_WAIT: Duration = Duration::from_secs(2);
+const OVERLAP_POLL: Duration = Duration::from_millis(250);
 
 /// Tables for a new job.
 #[derive(Default)]
@@ -119,7 +125,7 @@ impl Catalog {
         let (time, check, entry) = if check != SourceCheck::AtSubmit && !is_outdated {
             (self.last_current(&entry), check, entry)
         } else {
-            match self.check(&stored_name, &entry, Patience::Brief).await? {
+            match Box::pin(self.check_past_overlap(&stored_name, &entry)).await? {
                 Checked::Entry(entry) => (asked, SourceCheck::AtSubmit, *entry),
                 Checked::Dropped => return Ok(None),
                 Checked::Unknown(failure) if is_outdated => return Err(failure),
@@ -129,6 +135,20 @@ impl Catalog {
         entry.source.refuse_if_stuck(name)?;
         let (commit, warnings) = (entry.source.commit.clone(), entry.source.warnings.clone());
         Ok(Some((entry, Freshness { time, commit, check, warnings })))
+    }
+
+    /// Checks a table for a submit. If files overlap, it waits a little for a compaction to delete its inputs.
+    async fn check_past_overlap(self: &Arc<Self>, name: &str, entry: &CatalogEntry) -> Result<Checked, Failure> {
+        let mut checked = self.check(name, entry, Patience::Brief).await?;
+        let deadline = Instant::now() + OVERLAP_WAIT;
+        while let Checked::Entry(entry) = &checked
+            && entry.source.overlap.is_some()
+            && Instant::now() < deadline
+        {
+            sleep(OVERLAP_POLL).await;
+            checked = self.check(name, entry, Patience::Brief).await?;
+        }
+        Ok(checked)
     }
 
     /// A sample that cannot be loaded costs a new job only time.

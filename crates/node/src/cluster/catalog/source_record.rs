@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use firstlight_model::api::{FollowOptions, SourceSummary, TableDefinition};
+use firstlight_model::api::{FollowOptions, Overlaps, SourceSummary, TableDefinition};
 use firstlight_model::{Failure, SourceCheck, TableVersion, stored};
 use firstlight_storage::tables::{Occasion, Snapshot, SourceState, Table};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,9 @@ pub(super) struct SourceRecord {
     /// How many requested checks of a large table have found a change, since any check found none.
     #[serde(deserialize_with = "stored::since::<7, _, _>")]
     pub(super) changes_in_a_row: u8,
+    /// See [`Snapshot::overlap`]. It is `None` if the table's options say what that means.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    pub(super) overlap: Option<String>,
 }
 
 impl SourceRecord {
@@ -63,7 +66,7 @@ impl SourceRecord {
 
     /// The record after a check that `began` then, and made this snapshot.
     pub(super) fn with_snapshot(self, snapshot: &Snapshot, began: DateTime<Utc>) -> SourceRecord {
-        let Snapshot { table, commit, state, is_cheap_to_poll, warnings } = snapshot;
+        let Snapshot { table, commit, state, is_cheap_to_poll, warnings, overlap } = snapshot;
         SourceRecord {
             definition: Some(table.definition().clone()),
             commit: commit.clone(),
@@ -72,6 +75,7 @@ impl SourceRecord {
             warnings: warnings.clone(),
             loss: table.refuse_lost(0..table.block_count()).err().map(|failure| failure.to_string()),
             error: None,
+            overlap: overlap.clone().filter(|_| self.overlaps() == Overlaps::Refuse),
             ..self.confirmed(began)
         }
     }
@@ -102,6 +106,10 @@ impl SourceRecord {
         self.checks_wanted > self.checks_done
     }
 
+    pub(super) fn overlaps(&self) -> Overlaps {
+        self.options.overlaps.unwrap_or_default()
+    }
+
     pub(super) fn occasion(&self) -> Occasion {
         Occasion::Check { follow_removals: self.options.follow_removals == Some(true) }
     }
@@ -121,7 +129,7 @@ impl SourceRecord {
     pub(super) fn check_for_a_job(&self) -> SourceCheck {
         let is_recent = self.age() < self.options.period() + OVERDUE_AFTER;
         match self.options.check_every {
-            _ if self.is_polled => SourceCheck::AtSubmit,
+            _ if self.is_polled || self.overlap.is_some() => SourceCheck::AtSubmit,
             Some(_) if is_recent || self.error.is_some() => SourceCheck::Periodic,
             None if is_recent && self.error.is_none() && self.changes_in_a_row < CHANGES_IN_A_ROW_MAX => {
                 SourceCheck::BesideScan
@@ -132,7 +140,7 @@ impl SourceRecord {
 
     /// Fails if the table lacks something of its source that it cannot take in. No answer may leave that out.
     pub(super) fn refuse_if_stuck(&self, name: &str) -> Result<(), Failure> {
-        let Some(why) = &self.error else { return Ok(()) };
+        let Some(why) = self.refusal() else { return Ok(()) };
         let advice = match self.check_for_a_job() {
             SourceCheck::Periodic => format!("\n`firstlight table wait {name}` checks it again."),
             _ => String::new(),
@@ -140,15 +148,26 @@ impl SourceRecord {
         Err(Failure::Permanent(format!("table {name} cannot follow its files: {why}{advice}")))
     }
 
+    fn refusal(&self) -> Option<String> {
+        let of_overlap = |files: &String| {
+            format!(
+                "{files}. That may be a compaction, or new records that repeat old ones. Wait for one side to be deleted, \
+                 or add the table again with `--overlaps append` to count every file, or with `--overlaps compaction` to \
+                 count one side"
+            )
+        };
+        self.error.clone().or(self.overlap.as_ref().map(of_overlap))
+    }
+
     /// What clients are told.
     pub(super) fn into_summary(self, version: TableVersion) -> SourceSummary {
         SourceSummary {
+            error: self.refusal(),
             version: self.commit.unwrap_or_else(|| version.to_string()),
             as_of: self.checked_at.filter(|_| !self.is_polled),
             follow_removals: self.options.follow_removals == Some(true),
             check_every: self.options.period(),
             warnings: self.warnings.into_iter().chain(self.loss).collect(),
-            error: self.error,
         }
     }
 }

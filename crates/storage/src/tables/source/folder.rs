@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | new, or overwritten | takes it in |
 //! | still being written | leaves it for later |
-//! | a compaction of files that are still there | has either it or them, and fails if neither would give each row once |
+//! | like a compaction of files that are still there | has either it or them, and names both, unless [`Overlaps`] says that all count |
 //! | a new hard link to another | leaves it out |
 //! | gone | drops it if removals are accepted, and otherwise keeps it as *lost*, which no job can read |
 
@@ -16,7 +16,7 @@ use std::time::Instant;
 use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use firstlight_model::Failure;
-use firstlight_model::api::TableDefinition;
+use firstlight_model::api::{Overlaps, TableDefinition};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::compaction::{self, Compaction, Ledger};
@@ -47,6 +47,8 @@ const SLOWLY_LISTED_BYTES_MAX: u64 = 10_000_000_000;
 /// How often a folder that changes while it is listed or indexed is listed again.
 const LISTINGS_MAX: usize = 8;
 
+const NAMED_FILES_MAX: usize = 5;
+
 pub(super) struct FolderSource {
     definition: TableDefinition,
     /// `None` on a disk.
@@ -73,6 +75,7 @@ struct Comparison<'a> {
     listed: &'a [FileEntry],
     previous: Option<&'a Table>,
     occasion: Occasion,
+    overlaps: Overlaps,
 }
 
 #[async_trait]
@@ -81,7 +84,7 @@ impl SnapshotSource for FolderSource {
         Ok(state_of(&Folder::list_few(self.definition.path.clone()).await?))
     }
 
-    fn snapshot(&self, previous: Option<&Table>, occasion: Occasion) -> Result<Snapshot, Failure> {
+    fn snapshot(&self, previous: Option<&Table>, occasion: Occasion, overlaps: Overlaps) -> Result<Snapshot, Failure> {
         let definition = &self.definition;
         let previous = previous.filter(|previous| is_same_place(&previous.definition().path, &definition.path));
         indexing_threads(definition)?.install(|| {
@@ -89,7 +92,8 @@ impl SnapshotSource for FolderSource {
             let mut listings = 1;
             loop {
                 let links = Links::among(&folder, &listed, previous);
-                let comparison = Comparison { definition, folder: &folder, listed: &links.kept, previous, occasion };
+                let comparison =
+                    Comparison { definition, folder: &folder, listed: &links.kept, previous, occasion, overlaps };
                 let failure = match comparison.index() {
                     Ok((table, selection)) => {
                         let mut warnings = selection.warnings(&folder);
@@ -97,6 +101,7 @@ impl SnapshotSource for FolderSource {
                         warnings.extend(table.index.layout.dialects.assumptions());
                         warnings.extend(table.index.layout.refresh_info.mixed_zones.iter().map(|it| it.warning()));
                         return Ok(Snapshot {
+                            overlap: selection.overlap(&folder),
                             table,
                             commit: None,
                             state: selection.unfinished.is_empty().then(|| state_of(&listed)),
@@ -168,7 +173,11 @@ impl FolderSource {
 
 impl Comparison<'_> {
     fn index(&self) -> Result<(Table, Selection), Failure> {
-        let known = self.previous.map_or(&[][..], |previous| &previous.index.layout.refresh_info.compactions);
+        let is_append = self.overlaps == Overlaps::Append;
+        let known = self
+            .previous
+            .filter(|_| !is_append)
+            .map_or(&[][..], |previous| &previous.index.layout.refresh_info.compactions);
         let indexed = HashSet::from_iter(self.previous_files());
         let mut ledger = Ledger::new(self.folder, self.listed, known, &indexed, self.occasion.accepts_removals());
         let mut new = Vec::from_iter(self.listed.iter().filter(|file| !indexed.contains(file) && !ledger.knows(file)));
@@ -184,7 +193,7 @@ impl Comparison<'_> {
         let takes_all =
             self.previous.is_none() && (self.occasion == Occasion::Reset || self.listed.len() > CHEAP_FILES_MAX);
         let mut drafted = None;
-        if !takes_all && !new.is_empty() {
+        if !takes_all && !is_append && !new.is_empty() {
             // Only an index of the new files can show that they are compactions, alone or with outputs that came earlier.
             let mut draft = ledger.draft();
             let selection = self.with_parts(self.select(&unfinished, &mut draft)?, &draft);
@@ -302,6 +311,19 @@ impl Selection {
         self.taken.iter().filter(|file| has_data(file)).eq(readable_files(index))
             && self.lost.len() == info.lost_files.len()
             && self.compactions == info.compactions
+    }
+
+    fn overlap(&self, folder: &Folder) -> Option<String> {
+        let left_out = subject(folder, self.duplicates.iter())?;
+        let related = HashSet::<_>::from_iter(self.compactions.iter().flat_map(Compaction::files));
+        let others = Vec::from_iter(self.taken.iter().filter(|file| related.contains(file)).map(|file| &*file.path));
+        let mut names = others[..others.len().min(NAMED_FILES_MAX)].join(", ");
+        if others.is_empty() {
+            names = "other files".to_owned();
+        } else if others.len() > NAMED_FILES_MAX {
+            names += &format!(" and {} more", others.len() - NAMED_FILES_MAX);
+        }
+        Some(format!("{left_out} made of rows that are also in {names}"))
     }
 
     fn warnings(&self, folder: &Folder) -> Vec<String> {

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use firstlight_model::api::TableDefinition;
+use firstlight_model::api::{Overlaps, TableDefinition};
 use firstlight_model::{BlockId, Failure};
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,7 @@ use super::logged::LogFormat;
 const CHEAP_FILES_MAX: usize = 1000;
 
 /// Why a file is left out, in a warning. The catalog stores warnings, so it knows of such files even without the index.
-const HELD_BACK: &str = "one side of a compaction: the table has the same rows in other files. To count both, add the \
-    table again with --reset";
+const HELD_BACK: &str = "one side of a compaction: the table has the same rows in other files";
 
 /// Where a table's versions come from.
 #[async_trait]
@@ -37,7 +36,7 @@ pub trait SnapshotSource: Send + Sync {
     async fn poll(&self, known_commit: Option<String>) -> Result<SourceState, Failure>;
 
     /// Indexes the source as it is now, with what can be reused of the `previous` version. Blocks the calling thread.
-    fn snapshot(&self, previous: Option<&Table>, occasion: Occasion) -> Result<Snapshot, Failure>;
+    fn snapshot(&self, previous: Option<&Table>, occasion: Occasion, overlaps: Overlaps) -> Result<Snapshot, Failure>;
 
     /// Whether the source is in an object store, which may stop answering.
     fn is_remote(&self) -> bool;
@@ -94,13 +93,17 @@ pub struct Snapshot {
     pub is_cheap_to_poll: bool,
     /// Names the source's files that the table leaves for later.
     pub warnings: Vec<String>,
+    /// Names the files of a folder that have the same rows. The table has only one side of them.
+    pub overlap: Option<String>,
 }
 
 impl Snapshot {
     /// For a snapshot that was made without the table's index, which was lost: fails unless it has found again the
     /// compactions that the `former` snapshot warned of.
     pub fn check_compactions_are_kept(&self, former: &[String]) -> Result<(), Failure> {
-        let Some(warning) = former.iter().find(|it| it.contains(HELD_BACK) && !self.warnings.contains(it)) else {
+        // An earlier release's warning goes on with advice.
+        let is_kept = |former: &String| self.warnings.iter().any(|it| former.starts_with(it));
+        let Some(warning) = former.iter().find(|it| it.contains(HELD_BACK) && !is_kept(it)) else {
             return Ok(());
         };
         Err(Failure::Permanent(format!(

@@ -5,6 +5,8 @@ use std::path::Path;
 
 use arrow::array::Float64Array;
 
+use firstlight_model::api::Overlaps;
+
 use super::*;
 use crate::tables::ColumnStatistics;
 use crate::tables::index::IndexedFiles;
@@ -111,7 +113,7 @@ fn blocks_keep_their_numbers_as_a_window_of_files_rolls_on() {
 }
 
 fn added_again(previous: &Table, definition: &TableDefinition) -> Result<Table, Failure> {
-    Ok(source_of(definition)?.snapshot(Some(previous), Occasion::Add)?.table)
+    Ok(source_of(definition)?.snapshot(Some(previous), Occasion::Add, Overlaps::Refuse)?.table)
 }
 
 #[test]
@@ -131,7 +133,7 @@ fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
     assert!(!refreshed(&fixture, &old).index.layout.is_outdated);
 
     let (source, occasion) = (source_of(&fixture.definition).unwrap(), Occasion::Check { follow_removals: false });
-    let checked = || source.snapshot(Some(&old), occasion).unwrap().table;
+    let checked = || source.snapshot(Some(&old), occasion, Overlaps::Refuse).unwrap().table;
     assert_eq!(described(&checked()), described(&fixture.index()));
 
     fs::remove_file(file).unwrap();
@@ -153,7 +155,8 @@ fn an_outdated_index_of_text_passes_on_its_notations_and_its_types() {
 
     fs::remove_file(evidence).unwrap();
     let occasion = Occasion::Check { follow_removals: true };
-    let checked = || source_of(&fixture.definition).unwrap().snapshot(Some(&old), occasion).map(|it| it.table);
+    let checked =
+        || source_of(&fixture.definition).unwrap().snapshot(Some(&old), occasion, Overlaps::Refuse).map(|it| it.table);
     assert_eq!(rows(&checked().unwrap()), before[1..]);
 
     fixture.write("c.csv", "id;eur\n3;oops\n4;1,5\n");

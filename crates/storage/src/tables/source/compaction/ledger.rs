@@ -42,6 +42,10 @@ impl Compaction {
         Compaction { is_partial: true, ..Compaction::whole(inputs, vec![output]) }
     }
 
+    pub fn files(&self) -> impl Iterator<Item = &FileEntry> {
+        self.inputs.iter().chain(&self.outputs)
+    }
+
     /// A file that has grown is a compaction of its `former` self and of its new rows. An entry of no size stands for those.
     pub(super) fn growth(former: FileEntry, grown: FileEntry) -> Compaction {
         Compaction::whole(vec![former, FileEntry { size_bytes: 0, ..grown.clone() }], vec![grown])
@@ -293,7 +297,7 @@ impl<'a> Ledger<'a> {
     pub(super) fn overlap(&self, file: &FileEntry) -> Failure {
         Failure::Permanent(format!(
             "{} has some rows that other files have too, and some that they may lack, as in the middle of a compaction: \
-             let that finish, or remove one side of it. To count every file, add the table again with --reset",
+             let that finish, or remove one side of it. To count every file, add the table again with --overlaps append",
             self.folder.path_of(file).display()
         ))
     }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use firstlight_model::Failure;
-use firstlight_model::api::TableDefinition;
+use firstlight_model::api::{Overlaps, TableDefinition};
 use roaring::RoaringBitmap;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -99,7 +99,7 @@ impl SnapshotSource for LogSource {
         POLLERS.run(move || source.state(known_commit.as_deref())).await
     }
 
-    fn snapshot(&self, previous: Option<&Table>, _: Occasion) -> Result<Snapshot, Failure> {
+    fn snapshot(&self, previous: Option<&Table>, _: Occasion, _: Overlaps) -> Result<Snapshot, Failure> {
         if self.definition.schema.is_some() {
             return Err(refusal(
                 &self.definition.path,
@@ -163,7 +163,14 @@ impl LogSource {
         // A poll lists no data file, but a query that finds a change must wait for the new version.
         let is_cheap_to_poll = entries.len() <= CHEAP_FILES_MAX;
         let table = root.index(&self.definition, entries, previous)?;
-        Ok(Snapshot { table, commit: Some(name), state: Some(state), is_cheap_to_poll, warnings: Vec::new() })
+        Ok(Snapshot {
+            table,
+            commit: Some(name),
+            state: Some(state),
+            is_cheap_to_poll,
+            warnings: Vec::new(),
+            overlap: None,
+        })
     }
 }
 
