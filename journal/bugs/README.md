@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 77 | 3 |
+| Lost data | 78 | 2 |
 | Wrong answers | 316 | 28 |
 | Crashes and hangs | 77 | 17 |
 | Security | 26 | 5 |
 | Other broken promises | 187 | 61 |
-| **All** | 683 | 114 |
+| **All** | 684 | 113 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -39,7 +39,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`firstlight sql` can say "Created table" and save it nowhere](saved-in-a-private-node.md) | fixed | new, in `6bb287f8` |
 | [A saved table whose index is lost cannot be read, and the error's advice deletes its rows](saved-lost-index-is-fatal.md) | fixed | new, in `6bb287f8` |
 | [If etcd is lost, so are views, published windows, and the names and owners of saved tables](saved-names-are-lost-with-etcd.md) | fixed | new, in `6bb287f8` |
-| [A `DROP` that was reported as refused can run later, and drop a newer table, if a proxy delivers its first try late](saved-refused-statement-runs-later.md) | **open** | new |
+| [A `DROP` that was reported as refused can run later, and drop a newer table, if a proxy delivers its first try late](saved-refused-statement-runs-later.md) | fixed | new |
 | [A drop or an upload that is repeated, or delivered late, destroys a newer table of its name](saved-repeated-request-hits-a-newer-table.md) | fixed | new, in `6bb287f8` |
 | [A change that fails because its token was revoked takes effect](saved-revoked-change-takes-effect.md) | fixed | what was left of `saved-cancelled-change-takes-effect` |
 | [Beside a temporary table, `public.NAME` means the wrong table, and `DISCARD TEMP` does nothing](saved-temporary-name-means-another.md) | fixed | new, in `6bb287f8` |

@@ -1,6 +1,6 @@
 # A `DROP` that was reported as refused can run later, and drop a newer table, if a proxy delivers its first try late
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -12,4 +12,6 @@ When the proxy passed the first try on, that table was dropped. If the retry suc
 **Cause.** An idempotency key is taken only by storing a job's plan, so a refusal leaves it free. The late copy is planned afresh, and so finds the new table.
 A refused `CREATE` or `ALTER` should fare the same. (By reading.)
 
-**Tried.** Without a proxy, a node that was paused with the request unread did not run it, in four tries: its client had closed the connection.
+**Fix.** The refusal of a statement with a key stores a tombstone under its job's id, so no copy of it can store a plan.
+
+**Cost.** A write, and a small key in etcd for a week, which counts against no quota.

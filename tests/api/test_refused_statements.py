@@ -6,14 +6,13 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.cluster import running_cluster
 from support.faulty_s3 import faulty_s3
 from support.files import SMALL
 
 
 @pytest.mark.parametrize("exists_before", [control(True), pytest.param(False, id="refused")])
-@known_bug("saved-refused-statement-runs-later", match="the later table is gone")
 def test_a_late_copy_of_a_drop_spares_a_later_table(tmp_path, exists_before):
     """A proxy answers the first try with 504, and passes it on when the client has retried and made the table."""
     with (

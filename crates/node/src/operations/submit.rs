@@ -138,6 +138,7 @@ impl Submitter {
         }
         // A rush may swamp a slow node while its own submits are still being planned. Those are not refused.
         let arrived_in_overload = self.planner.pool.is_swamped();
+        let is_statement = submission.sql.as_deref().is_some_and(firstlight_sql::CatalogStatement::may_be);
         let mut pin = None;
         let planning = async {
             let plan_and_pin = async {
@@ -164,6 +165,11 @@ impl Submitter {
             // A repeat may be refused only because the first attempt succeeded: that job has since made the output,
             // or was planned before a file was lost. The client is owed that job, not the refusal.
             Err(refusal) if may_repeat => {
+                // A copy of this request may still be on its way, and must not run once the client has heard of a refusal.
+                let is_final = is_statement && matches!(&refusal, SubmitError::Failed(it) if !it.is_retryable());
+                if is_final && self.records.plan_or_tombstone(id).await?.is_none() {
+                    return Err(refusal);
+                }
                 let stored = self.records.plan_and_request(id).await?.ok_or(refusal)?;
                 let accepted = self.accept_repeat(id, request, stored)?;
                 // The first attempt may have died before it wrote the hint by which other nodes find the job.
@@ -188,6 +194,9 @@ impl Submitter {
             // This submit may have been so slow that another has taken its name, perhaps for the same query.
             if let Some((id, plan)) = self.continuous.claim_name(id, &mut Plan::clone(&plan)).await? {
                 return Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), updates: None });
+            }
+            if is_statement {
+                _ = self.records.remove_hint_unless_planned(id).await;
             }
             let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
             // A write that missed its deadline leads here, so the store is probably still slow.

@@ -282,7 +282,8 @@ impl JobRecords {
         match self.plan_record(job).await? {
             Some(PlanRecord::Planned { plan, request, .. }) => Ok(Some((*plan, request))),
             Some(_) => {
-                Err(Failure::Permanent("that Idempotency-Key's job has been collected; send a new key".to_owned()))
+                let why = "that Idempotency-Key's job was refused, or has been collected; send a new key";
+                Err(Failure::Permanent(why.to_owned()))
             }
             None => Ok(None),
         }
