@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 78 | 2 |
-| Wrong answers | 316 | 28 |
+| Wrong answers | 317 | 27 |
 | Crashes and hangs | 77 | 17 |
 | Security | 26 | 5 |
 | Other broken promises | 187 | 61 |
-| **All** | 684 | 113 |
+| **All** | 685 | 112 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -227,7 +227,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that wakes writes `_SUCCESS` into an output in S3 that its user has taken away](programs-woken-node-marks-an-empty-output.md) | fixed | new |
 | [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
 | [A saved table's part that is damaged before its job ends is sealed as it is](saved-damage-before-the-seal.md) | fixed | what is left of `saved-tables-have-no-checksums` |
-| [A table that is dropped while the store is away comes back, if etcd is lost before the store returns](saved-drop-is-confirmed-without-its-copy.md) | **open** | what is left of `saved-names-are-lost-with-etcd` |
+| [A table that is dropped while the store is away comes back, if etcd is lost before the store returns](saved-drop-is-confirmed-without-its-copy.md) | fixed | what is left of `saved-names-are-lost-with-etcd` |
 | [A new cluster inherits dropped tables or a stranger's, or misses its own](saved-inheritance-takes-the-wrong-tables.md) | fixed | new, and never released |
 | [A job is `finished` before its table is saved, and stays so if it never is](saved-job-finishes-before-its-change.md) | fixed | new, in `6bb287f8` |
 | [After a move, a saved table that lacks a file is answered without it](saved-moved-table-lacks-a-file.md) | fixed | new, in `6bb287f8` |

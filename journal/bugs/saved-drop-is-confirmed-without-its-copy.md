@@ -1,6 +1,6 @@
 # A table that is dropped while the store is away comes back, if etcd is lost before the store returns
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** what is left of `saved-names-are-lost-with-etcd`
 - **Found by:** a tester of the fix
@@ -10,4 +10,5 @@
 
 **Cause.** A change is reported even if its copy of the names has failed, so only etcd knows of it.
 
-**Tried.** The copy is now repeated until it succeeds, which leaves only the outage itself. Closing that would make `DROP` wait for the store: see [the decision](../682-what-outlives-etcd.md).
+**Fix.** A drop or a rename first writes the present copy again, and is refused, or waits, while the store is away. If the store goes between that
+write and the next, or is full, the copy is [repeated until it succeeds](../682-what-outlives-etcd.md), as before.

@@ -11,7 +11,6 @@ import pytest
 from faults.test_successor_clusters import lose_etcd, owners, run
 from support import s3, streams
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.machines import Nodes, away, flip_a_bit
 from support.operating import LONG_AGO
@@ -104,13 +103,15 @@ def test_a_dropped_table_stays_dropped_though_only_the_oldest_folder_is_kept(nod
 
 def test_a_drop_is_copied_as_soon_as_the_store_takes_it(nodes, tmp_path, etcd):
     before, api = save_and_stop(nodes, "goals", "doomed"), nodes.start("a")
-    with away(before.parent):
-        api.text("DELETE", "/v1/tables/doomed")
+    # Only the copy that follows the drop fails, since a folder has its name.
+    (obstacle := before.with_name(f"{int(before.name) + 1:020}")).mkdir()
+    api.text("DELETE", "/v1/tables/doomed")
+    assert before.exists()
+    obstacle.rmdir()
     wait_until(lambda: not before.exists(), "the copy of the names has been replaced")
     assert list(owners(lose_etcd(nodes, etcd))) == ["goals"]
 
 
-@known_bug("saved-drop-is-confirmed-without-its-copy", match="has come back")
 def test_a_drop_while_the_store_is_away_is_refused_or_outlives_etcd(nodes, tmp_path, etcd):
     names, api = save_and_stop(nodes, "doomed"), nodes.start("a")
     with away(names.parent):

@@ -183,7 +183,11 @@ impl Saver<'_> {
                 editor.user
             )));
         }
-        Ok(directory.change(editor, draft, edits, self.catalog.saved_bytes_max))
+        let verdict = directory.change(editor, draft, edits, self.catalog.saved_bytes_max);
+        if verdict.is_ok() && edits.iter().any(|edit| matches!(edit, Edit::Drop { .. } | Edit::Rename { .. })) {
+            Box::pin(self.catalog.check_names_can_be_copied()).await?;
+        }
+        Ok(verdict)
     }
 
     /// Keeps within their owners' quotas the relations that a change has just `dropped`. If this fails, the garbage

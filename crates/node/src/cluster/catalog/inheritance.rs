@@ -18,7 +18,7 @@ use firstlight_storage::shared::SharedStore;
 use tokio::time::{sleep, timeout};
 
 use super::saved_files::list_key;
-use super::{Catalog, Saved};
+use super::{Catalog, Directory, Saved};
 
 const COPIES: &str = "saved-names";
 
@@ -37,6 +37,24 @@ impl Catalog {
         }
     }
 
+    /// Fails while the shared store is away, since a name that was dropped then would come back with the last copy. A store
+    /// that is merely full must not keep users from dropping tables.
+    pub(crate) async fn check_names_can_be_copied(&self) -> Result<(), Failure> {
+        let copy = async { self.store_names(&self.directory().await?.1).await };
+        let why = match timeout(COPY_TIMEOUT, Box::pin(self.store.unless_away(copy))).await {
+            Ok(Err(Failure::Outage(why))) => why,
+            Ok(_) => return Ok(()),
+            Err(_) => "it does not answer".to_owned(),
+        };
+        Err(Failure::Outage(format!("nothing can be dropped or renamed while the shared store is away: {why}")))
+    }
+
+    /// Each serial has its own key, so that a late write undoes nothing. Returns that key.
+    async fn store_names(&self, directory: &Directory) -> Result<String, Failure> {
+        let key = format!("{COPIES}/{:020}", directory.serial);
+        self.store.put(&key, encode(&directory.named)).await.map(|()| key)
+    }
+
     /// Until a failed copy has been made, a loss of the metadata store would undo the change, and bring dropped tables back.
     pub(crate) async fn repeat_failed_copies(self: Arc<Self>) {
         loop {
@@ -53,9 +71,7 @@ impl Catalog {
         if self.names_copied_at.load(Relaxed) >= progress || (directory.serial == 0 && directory.named.is_empty()) {
             return Ok(());
         }
-        // Each serial has its own key, so that a late write undoes nothing.
-        let key = format!("{COPIES}/{:020}", directory.serial);
-        self.store.put(&key, encode(&directory.named)).await?;
+        let key = self.store_names(&directory).await?;
         self.names_copied_at.fetch_max(progress, Relaxed);
         for earlier in self.store.list(COPIES).await?.iter().filter(|&other| *other < key) {
             self.store.delete(earlier).await?;
