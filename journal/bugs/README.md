@@ -48,7 +48,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Once an old copy of the shared store is accepted, a stream's whole table is unreadable](store-accepted-copy-leaves-stream-unreadable.md) | fixed | new |
 | [An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made](store-accepted-copy-loses-its-last-seconds.md) | fixed | new |
 | [An old copy of `--store` under running nodes takes windows, results, saved tables and new streams, which are then lost](store-old-copy-takes-writes.md) | fixed | new, in `6bb287f8` |
-| [A loss of power takes confirmed data on SeaweedFS or HDFS with their default settings](store-that-does-not-sync.md) | **open** | new, in `6bb287f8` |
+| [A loss of power takes confirmed data on SeaweedFS with its default settings](store-that-does-not-sync.md) | **open** | new, in `6bb287f8` |
 | [A node whose clocks both stop can acknowledge a batch for a stream that was dropped and made again](streams-both-clocks-stop.md) | fixed | new, in `6bb287f8` |
 | [A stream's retention deletes records early if most clocks jump ahead](streams-clock-jump-expires-records.md) | fixed | new |
 | [During a rolling upgrade, two wrong clocks of five keep good records out of windows](streams-clocks-vote-within-a-build.md) | fixed | new |

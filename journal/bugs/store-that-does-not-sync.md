@@ -1,4 +1,4 @@
-# A loss of power takes confirmed data on SeaweedFS or HDFS with their default settings
+# A loss of power takes confirmed data on SeaweedFS with its default settings
 
 - **Status:** open
 - **Class:** 1
@@ -10,4 +10,4 @@
 
 **Cause.** Those stores confirm a write before they sync it, and nodes do not ask them to. (By reading.)
 
-**Tried.** Nothing yet.
+**Tried.** HDFS had the same fault, and nodes now ask it to sync each block (`objects/hdfs.rs`); its power has not been cut in a test. S3's protocol has no way to ask for a sync.

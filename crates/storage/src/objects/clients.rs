@@ -11,10 +11,11 @@ use std::time::Duration;
 use firstlight_gate::{Gate, Priority, Settings, Statistics};
 use firstlight_model::Failure;
 use hadoop_native::config::Configuration;
-use hdfs_native_object_store::HdfsObjectStoreBuilder;
+use hdfs_native::ClientBuilder;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
+use super::hdfs::Hdfs;
 use super::name_node::NameNodes;
 use super::{Address, RUNTIME, s3, with_urgency};
 
@@ -48,8 +49,8 @@ impl StoreClient {
             }
             "hdfs" => {
                 let _runtime = RUNTIME.enter();
-                let builder = HdfsObjectStoreBuilder::new().with_url(&url).with_io_runtime(RUNTIME.handle().clone());
-                let store = Arc::new(builder.build()?);
+                let builder = ClientBuilder::new().with_url(&url).with_io_runtime(RUNTIME.handle().clone());
+                let store = Arc::new(Hdfs::new(builder.build()?));
                 (store, Some(NameNodes::of(authority, Configuration::new(None, None)?)?), new_gate(1))
             }
             _ => return Err("give a full path, s3://BUCKET/PATH or hdfs://NAMENODE/PATH".into()),

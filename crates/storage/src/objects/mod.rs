@@ -8,6 +8,7 @@
 
 mod cache;
 mod clients;
+mod hdfs;
 mod listing;
 mod name_node;
 mod refusal;
