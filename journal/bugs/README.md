@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 78 | 2 |
-| Wrong answers | 317 | 27 |
+| Wrong answers | 320 | 24 |
 | Crashes and hangs | 77 | 17 |
 | Security | 26 | 5 |
 | Other broken promises | 187 | 61 |
-| **All** | 685 | 112 |
+| **All** | 688 | 109 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -368,7 +368,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
 | [Adding a table again by a path with `..` drops its options and its stream](tables-dotted-path-drops-options.md) | fixed | new, in `6bb287f8` |
 | [A CSV header such as `depot,2025,2026` counts as a record, with a warning](tables-doubtful-header-counts.md) | fixed | new, in `6bb287f8` |
-| [With `--header first`, the expiry of the first file silently drops a record of the next](tables-expired-header-takes-a-record.md) | **open** | new |
+| [With `--header first`, the expiry of the first file silently drops a record of the next](tables-expired-header-takes-a-record.md) | fixed | new |
 | [An append of repetitive rows beside an expiry is taken for a compaction](tables-expiry-looks-like-a-compaction.md) | fixed | new, in `6bb287f8` |
 | [One Parquet file of floats rounds the other files' decimals, and so merges long ids](tables-float-file-rounds-decimals.md) | **open** | new |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
@@ -383,7 +383,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's](tables-log-kept-elsewhere.md) | no bug | new |
 | [A compaction counts twice if its writer shortens the bounds of text otherwise](tables-loose-bounds-hide-a-compaction.md) | fixed | new, in `6bb287f8` |
 | [A compaction counts twice once its table is added again without its index](tables-lost-index-forgets-compactions.md) | fixed | new, in `6bb287f8` |
-| [One value in a new JSON file turns a struct's member, or a list's items, into text in silence](tables-member-turns-into-text.md) | **open** | new |
+| [One value in a new JSON file turns a struct's member, or a list's items, into text in silence](tables-member-turns-into-text.md) | fixed | new |
 | [A new file that is moved inside its table during a listing is missed](tables-moved-new-file-is-missed.md) | fixed | new, in `6bb287f8` |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
 | [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
@@ -406,7 +406,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A new file that is moved between the requests of a store's listing is missed](tables-store-listing-misses-a-moved-file.md) | fixed | new, in `6bb287f8` |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
 | [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
-| [A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL](tables-text-turns-into-numbers.md) | **open** | new |
+| [A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL](tables-text-turns-into-numbers.md) | fixed | new |
 | [Dates such as `30/12/2026`, numbers beside an `NA` or with a decimal comma, and nested JSON are silently text](tables-text-values-compared-as-text.md) | fixed | new |
 | [A CSV file's `Total` line doubles a sum, with a warning](tables-total-line-counts.md) | fixed | new, in `6bb287f8` |
 | [Subtotals, and totals above a closing note, inflate a sum](tables-totals-above-the-last-line-count.md) | **open** | new, in `6bb287f8` |

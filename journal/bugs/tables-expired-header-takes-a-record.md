@@ -1,6 +1,6 @@
 # With `--header first`, the expiry of the first file silently drops a record of the next
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -12,4 +12,4 @@ first record of the next, with no warning, even with `--schema`. Without that, t
 **Cause.** The header is sought in whichever file is now first. `refuse_other_reading` would refuse that, but returns early if no file
 is new. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** The unchanged files' headers are compared also if files have only gone, and queries fail, with the file's name.

@@ -1,6 +1,6 @@
 # One value in a new JSON file turns a struct's member, or a list's items, into text in silence
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -10,4 +10,4 @@
 
 **Cause.** `refuse_other_reading` in `tables/source/folder.rs` compares only the types of whole columns. (By reading.)
 
-**Tried.** Ordering such a member is now refused. Its type still changes in silence.
+**Fix.** Types are compared at every depth (`source/reinterpretation.rs`), and queries fail, with the new file's name.

@@ -1,6 +1,6 @@
 # A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -11,4 +11,4 @@ became NULL when a new file had a number there. Neither gave a warning. A file w
 
 **Cause.** Types are inferred again for each version. `refuse_other_reading` looks only for a change into text, and only if a file is new. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** A check refuses a version in which text of unchanged files would get another type, whether files have come or gone (`source/reinterpretation.rs`).

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.machines import Nodes
 from support.operating import LONG_AGO, copy
 from support.scans import answer
@@ -19,7 +19,6 @@ def write(folder: Path, **files: str) -> Path:
     return folder
 
 
-@known_bug("tables-expired-header-takes-a-record", match=r"the table has \[\{'kg': 4\}\]")
 @pytest.mark.parametrize(("expired", "left"), [pytest.param("a", [3, 4], id="first"), control("b", [1, 2])])
 def test_no_record_becomes_a_header(tmp_path, expired, left):
     folder = write(tmp_path / "scans", a="depot,kg\nLeeds,1\nHull,2\n", b="York,3\nBath,4\n")

@@ -24,7 +24,6 @@ def assert_stays(cluster, sql: str, rows: list[dict], **options) -> None:
 
 
 @pytest.mark.parametrize("kg", [control("8"), pytest.param('"heavy"', id="text")])
-@known_bug("tables-member-turns-into-text", match="changed in silence")
 def test_a_new_json_file_does_not_turn_a_member_into_text(cluster, tmp_path, kg):
     sql = "SELECT box.kg AS kg FROM boxes WHERE id = 2"
     (tmp_path / "a.jsonl").write_text('{"id": 1, "box": {"kg": 9}}\n{"id": 2, "box": {"kg": 10}}\n')
@@ -35,7 +34,6 @@ def test_a_new_json_file_does_not_turn_a_member_into_text(cluster, tmp_path, kg)
 
 
 @pytest.mark.parametrize("other", [control("A2"), pytest.param("2", id="only_numbers")])
-@known_bug("tables-text-turns-into-numbers", match="changed in silence")
 def test_an_expired_file_does_not_turn_codes_into_numbers(cluster, tmp_path, other):
     sql = "SELECT count(DISTINCT bay) AS bays FROM bays WHERE id < 3"
     (tmp_path / "a.csv").write_text("id,bay\n4,A1\n")

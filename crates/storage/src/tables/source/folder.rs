@@ -13,7 +13,6 @@
 use std::collections::HashSet;
 use std::time::Instant;
 
-use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use firstlight_model::Failure;
 use firstlight_model::api::{Overlaps, TableDefinition};
@@ -21,17 +20,17 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::compaction::{self, Compaction, Ledger};
 use super::links::Links;
+use super::reinterpretation::refuse_other_reading;
 use super::unfinished::{Signs, ends_within_a_line, is_unfinished};
-use super::{CHEAP_FILES_MAX, HELD_BACK, Occasion, Snapshot, SnapshotSource, SourceState};
+use super::{CHEAP_FILES_MAX, HELD_BACK, Occasion, Snapshot, SnapshotSource, SourceState, subject};
 use crate::objects::Address;
-use crate::tables::column_names::find_field;
 use crate::tables::files::{FileEntry, Folder};
 use crate::tables::index::Index;
 use crate::tables::indexing::indexing_threads;
 use crate::tables::inspection::{BlockSizes, in_parallel};
 use crate::tables::names::is_known_not_to_be_data;
 use crate::tables::refresh::with_lost_files;
-use crate::tables::{Table, build, is_same_place, text};
+use crate::tables::{Table, build, is_same_place};
 
 /// Each file of a small table may have a few checksums beside it.
 const CHEAP_NAMES_MAX: usize = 4 * CHEAP_FILES_MAX;
@@ -334,47 +333,6 @@ impl Selection {
             .flatten()
             .collect()
     }
-}
-
-/// A new file must not change how the others are read. One stray value in it would have every query compare a column's
-/// numbers or dates as text.
-fn refuse_other_reading(previous: &Table, table: &Table) -> Result<(), Failure> {
-    let decayed = previous.schema().fields().iter().enumerate().find(|&(column, field)| {
-        let now = find_field(table.schema().fields(), field.name()).map(|(_, now)| now.data_type());
-        !field.data_type().is_string()
-            && !field.data_type().is_null()
-            && now.is_some_and(DataType::is_string)
-            && !previous.is_all_null(column)
-    });
-    let (known, layout) = (HashSet::<_>::from_iter(previous.index.layout.files.iter()), &table.index.layout);
-    let Some(new_files) = subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file))) else {
-        return Ok(());
-    };
-    // Today's rules may themselves find other lines than an outdated index has.
-    let reread = text::reread_file(&previous.index, &table.index).filter(|_| !previous.is_outdated());
-    let complaint = match (decayed, reread) {
-        (Some((_, field)), _) => format!(
-            "the column {} would now be text: mend the values, or run `firstlight table add` again, which accepts that, \
-             and can name a value that stands for NULL with --null, or set the type with --schema",
-            field.name()
-        ),
-        (_, Some(file)) => format!(
-            "{} would now be read with another header, delimiter or quoting: run `firstlight table add` again, which \
-             accepts that, and can set them with --header, --delimiter and --quoting",
-            file.path
-        ),
-        _ => return Ok(()),
-    };
-    Err(Failure::Permanent(format!("{new_files} new, and {complaint}")))
-}
-
-/// Starts a sentence about some files, if there are any.
-fn subject<'a>(folder: &Folder, mut files: impl Iterator<Item = &'a FileEntry>) -> Option<String> {
-    let first = folder.path_of(files.next()?);
-    Some(match files.count() {
-        0 => format!("{} is", first.display()),
-        others => format!("{} and {others} more are", first.display()),
-    })
 }
 
 /// Whether an object store would be slow to list these files for each query of a rush.

@@ -7,6 +7,7 @@ mod compaction;
 mod folder;
 mod links;
 mod log;
+mod reinterpretation;
 mod unfinished;
 
 use std::ops::Range;
@@ -21,6 +22,7 @@ pub(super) use self::compaction::Compaction;
 use self::folder::FolderSource;
 use self::log::LogSource;
 use super::Table;
+use super::files::{FileEntry, Folder};
 use super::logged::LogFormat;
 
 /// So many files take one request to list in S3, and a few milliseconds on a disk.
@@ -144,4 +146,13 @@ impl Table {
             None => Ok(()),
         }
     }
+}
+
+/// Starts a sentence about some files, if there are any.
+fn subject<'a>(folder: &Folder, mut files: impl Iterator<Item = &'a FileEntry>) -> Option<String> {
+    let first = folder.path_of(files.next()?);
+    Some(match files.count() {
+        0 => format!("{} is", first.display()),
+        others => format!("{} and {others} more are", first.display()),
+    })
 }
