@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 78 | 2 |
-| Wrong answers | 320 | 24 |
+| Wrong answers | 322 | 22 |
 | Crashes and hangs | 77 | 17 |
 | Security | 26 | 5 |
 | Other broken promises | 187 | 61 |
-| **All** | 688 | 109 |
+| **All** | 690 | 107 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -370,7 +370,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A CSV header such as `depot,2025,2026` counts as a record, with a warning](tables-doubtful-header-counts.md) | fixed | new, in `6bb287f8` |
 | [With `--header first`, the expiry of the first file silently drops a record of the next](tables-expired-header-takes-a-record.md) | fixed | new |
 | [An append of repetitive rows beside an expiry is taken for a compaction](tables-expiry-looks-like-a-compaction.md) | fixed | new, in `6bb287f8` |
-| [One Parquet file of floats rounds the other files' decimals, and so merges long ids](tables-float-file-rounds-decimals.md) | **open** | new |
+| [One Parquet file of floats rounds the other files' decimals, and so merges long ids](tables-float-file-rounds-decimals.md) | fixed | new |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
 | [A glob reads an Iceberg table's files as plain Parquet, deleted rows and all](tables-glob-steps-around-a-log.md) | fixed | new |
 | [A file that grows during a compaction fails its table, and may then count twice](tables-grown-file-of-a-compaction.md) | fixed | new, and never released |
@@ -422,7 +422,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Wrong statistics in a Parquet footer give a wrong exact answer](tables-wrong-parquet-bounds.md) | fixed | new |
 | [A query's zone moves the times of Parquet files that are not of their column's kind](tables-zone-moves-the-other-kind-of-file.md) | fixed | new |
 | [One Parquet file with zoned times moves the hours and days of a table's other files](tables-zoned-file-moves-the-others.md) | fixed | new, in `6bb287f8` |
-| [One new partition folder with an offset moves the other partitions' days, in a time zone](tables-zoned-folder-moves-the-others.md) | **open** | new |
+| [One new partition folder with an offset moves the other partitions' days, in a time zone](tables-zoned-folder-moves-the-others.md) | fixed | new |
 | [`AT TIME ZONE` shifts the wrong way on a CSV or JSON column whose times end in `Z` or an offset](tables-zoned-text-is-a-local-time.md) | fixed | new |
 | [An upgrade changes a running query's casts to `INTERVAL`, and the maps in its published windows](upgrade-intervals-and-maps-change.md) | fixed | new, and never released |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |

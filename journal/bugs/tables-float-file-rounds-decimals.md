@@ -1,6 +1,6 @@
 # One Parquet file of floats rounds the other files' decimals, and so merges long ids
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -11,4 +11,4 @@ Stored as `BIGINT`, they fail the query instead. But `v > 9007199254740992` miss
 
 **Cause.** `check_integers_kept` in `tables/conversion.rs` checks only integers of 64 bits. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** Decimals that a float would round fail the query, as integers do. Bounds that it would round are dropped, so no such block is skipped.

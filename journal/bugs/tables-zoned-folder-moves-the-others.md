@@ -1,6 +1,6 @@
 # One new partition folder with an offset moves the other partitions' days, in a time zone
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -11,4 +11,4 @@ A new file that stores the column as an instant does the same. One that stores i
 
 **Cause.** The fix of [the same bug in files](tables-zoned-file-moves-the-others.md), `mixed_zones::settle`, sees only the files' own schemas, and not their folders' values. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** A column whose folders mix instants with dates or local times has a warning, and can be read only in UTC. A new file that would give the folders' values another type is refused.

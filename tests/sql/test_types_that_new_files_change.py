@@ -45,7 +45,6 @@ def test_an_expired_file_does_not_turn_codes_into_numbers(cluster, tmp_path, oth
 
 
 @pytest.mark.parametrize("day", [control("2026-03-02"), pytest.param("2026-03-02T00%3A00%3A00Z", id="instant")])
-@known_bug("tables-zoned-folder-moves-the-others", match="changed in silence")
 def test_a_new_partition_does_not_move_the_days_of_the_others(cluster, tmp_path, day):
     sql, zone = "SELECT day::DATE AS day FROM days WHERE id = 1", "America/New_York"
     write(tmp_path, "day=2026-03-01/0.parquet", pa.table({"id": [1]}))
@@ -56,7 +55,6 @@ def test_a_new_partition_does_not_move_the_days_of_the_others(cluster, tmp_path,
 
 
 @pytest.mark.parametrize("stored", [control(pa.int64()), pytest.param(pa.decimal128(38, 0), id="decimal")])
-@known_bug("tables-float-file-rounds-decimals", match="changed in silence")
 def test_a_new_file_of_floats_does_not_merge_ids(cluster, tmp_path, stored):
     sql = "SELECT count(DISTINCT id) AS ids FROM parcels WHERE batch = 1"
     ids = pa.array([Decimal(10**18 + 1), Decimal(10**18 + 2)]).cast(stored)
@@ -78,3 +76,17 @@ def test_only_a_stream_continues_a_table(cluster, tmp_path, saved):
     exact(cluster, f"CREATE TABLE {saved} AS SELECT TIMESTAMP '2026-03-01' AS ts, 99 AS id")
     last = ending(cluster, f"SELECT id FROM history WHERE id IN (SELECT id FROM {saved})")
     assert last.get("rows") != [{"id": 99}], "the saved table has continued it"
+
+
+def test_a_filter_does_not_skip_an_integer_that_a_float_would_round(cluster, tmp_path):
+    write(tmp_path, "a.parquet", pa.table({"v": [2**53 + 1]}))
+    write(tmp_path, "b.parquet", pa.table({"v": [0.5]}))
+    cluster.add_table("mixed", tmp_path)
+    assert "cannot hold" in ending(cluster, f"SELECT count(*) FROM mixed WHERE v > {2**53}").get("message", "")
+
+
+def test_a_blank_column_may_get_its_first_numbers(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("id,kg\n1,\n")
+    cluster.add_table("blank", tmp_path)
+    (tmp_path / "b.csv").write_text("id,kg\n2,7\n")
+    assert exact(cluster, "SELECT sum(kg)::INT AS kg FROM blank") == [{"kg": 7}]

@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
 
@@ -51,20 +51,26 @@ pub fn index(
         former: former.map(|it| &it.layout).filter(|it| it.format == format),
         previous: previous.as_ref(),
     };
-    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mixed_zones, unordered_text } =
+    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mut mixed_zones, unordered_text } =
         match format {
             Format::Parquet => parquet::inspect(&listing)?,
             Format::Csv | Format::JsonLines => text::inspect(&listing, format)?,
             Format::Lines => text::lines::inspect(&listing)?,
         };
     // Partition columns come last, unless a file or the declared schema has already placed them.
-    for partition in partitions {
+    for partition in &partitions {
         match fields.iter_mut().find(|field| same_name(field.name(), partition.name())) {
             Some(field) if field.data_type() == &DataType::Null => field.set_data_type(partition.data_type().clone()),
             Some(_) => {}
-            None => fields.push(partition),
+            None => fields.push(partition.clone()),
         }
     }
+    let inferred = fields.iter().filter(|field| {
+        let has_it = |it: &Field| same_name(it.name(), field.name());
+        partitions.iter().any(has_it) && declared.is_none()
+    });
+    let mixed = inferred.filter(|field| partitions::mixes_zones(&files, field));
+    mixed_zones.extend(mixed.map(|field| parquet::MixedZones::of_text(field.name())));
     if fields.is_empty() {
         return Err(Failure::Permanent(format!(
             "{path} has no records to learn its columns from: check the path, or name the columns with --schema"

@@ -12,6 +12,9 @@ use arrow::error::ArrowError;
 use super::text::parse_integer;
 use super::types::counterpart;
 
+/// A float tells apart all decimals of so many digits.
+const FLOAT_DIGITS: u8 = 15;
+
 /// Like a cast that fails on overflow, but it also fails rather than drop the fraction of a number or make it infinite.
 /// Text is read as a date in the way that it is in a text file. A struct's members are matched by name, and those that
 /// it lacks are null.
@@ -80,10 +83,17 @@ fn written_days(texts: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     Ok(Arc::new(days.collect::<Result<Date32Array, _>>()?))
 }
 
-/// Fails if an integer would be rounded by becoming a float, as it does when another file has floats in its column.
+/// Fails if an integer or a decimal would be rounded by becoming a float, as it does when another file has floats in its column.
 pub fn check_integers_kept(array: &ArrayRef, wanted: &DataType) -> Result<(), ArrowError> {
     match (array.data_type(), wanted) {
         (DataType::Int64 | DataType::UInt64, DataType::Float64) => {}
+        (&DataType::Decimal128(precision, scale), DataType::Float64) if precision > FLOAT_DIGITS => {
+            let decimals = array.as_primitive::<Decimal128Type>();
+            return match decimals.iter().position(|it| it.is_some_and(|it| !float_holds(it, scale))) {
+                Some(row) => Err(rounded(decimals.value_as_string(row))),
+                None => Ok(()),
+            };
+        }
         (DataType::List(_), DataType::List(item)) => {
             return check_integers_kept(array.as_list::<i32>().values(), item.data_type());
         }
@@ -100,9 +110,23 @@ pub fn check_integers_kept(array: &ArrayRef, wanted: &DataType) -> Result<(), Ar
     }
     let integers = cast(array, &DataType::Decimal128(20, 0))?;
     match integers.as_primitive::<Decimal128Type>().iter().flatten().find(|&it| it as f64 as i128 != it) {
-        Some(integer) => Err(ArrowError::CastError(format!("other files have floats, which cannot hold {integer}"))),
+        Some(integer) => Err(rounded(integer.to_string())),
         None => Ok(()),
     }
+}
+
+/// Whether the nearest float stands for this decimal and no other.
+fn float_holds(unscaled: i128, scale: i8) -> bool {
+    if unscaled.unsigned_abs() < 10_u128.pow(FLOAT_DIGITS.into()) || scale == 0 && unscaled as f64 as i128 == unscaled {
+        return true;
+    }
+    let digits = unscaled.unsigned_abs().to_string();
+    let shortest = format!("{digits}e{}", -scale).parse::<f64>().map(|float| format!("{float:e}").replace('.', ""));
+    shortest.is_ok_and(|it| it.split('e').next() == Some(digits.trim_end_matches('0')))
+}
+
+fn rounded(number: String) -> ArrowError {
+    ArrowError::CastError(format!("other files have floats, which cannot hold {number}"))
 }
 
 /// Whether one type is a number and the other a time. Arrow would convert between them by a unit that nobody chose.

@@ -3,6 +3,7 @@
 //! If a file stores a column of the same name, the folder wins, as in Hive. A file with neither has nulls there.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringArray, new_null_array};
@@ -29,6 +30,21 @@ pub fn columns(files: &[FileEntry]) -> Vec<Field> {
         field.set_data_type(DataType::Utf8);
     }
     fields
+}
+
+/// Whether some folder gives a column of instants a date or a local time, or a column of local times an instant.
+pub fn mixes_zones(files: &[FileEntry], field: &Field) -> bool {
+    let DataType::Timestamp(_, zone) = field.data_type() else { return false };
+    let assigned = files.iter().filter(|file| file.logged.is_none()).flat_map(|file| assignments(&file.path));
+    let values = assigned.filter(|(name, _)| same_name(name, field.name())).filter_map(|(_, value)| value);
+    HashSet::<_>::from_iter(values).iter().any(|value| {
+        let mut guess = InferredColumns::default();
+        guess.column(field.name()).observe(Some(value));
+        match guess.fields()[0].data_type() {
+            DataType::Timestamp(_, its_zone) => its_zone.is_some() != zone.is_some(),
+            other => *other == DataType::Date32 && zone.is_some(),
+        }
+    })
 }
 
 /// The constant value, possibly null, of a column that is not read from the file. The innermost folder wins.

@@ -9,6 +9,7 @@ use arrow::compute::{SortOptions, and, cast, concat, is_not_null, is_null, nulli
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
+use super::conversion::check_integers_kept;
 use super::types::widen;
 
 /// One column's statistics, with an entry for each block or each zone. A null entry means that nothing is known.
@@ -106,7 +107,9 @@ impl ColumnStatistics {
             DataType::Timestamp(unit, _) => &DataType::Timestamp(*unit, None),
             other => other,
         };
-        if to.is_nested() || widen(from, to).as_ref() != Some(to) {
+        // A bound that a float rounds could skip the very block whose values must fail the query.
+        let is_rounded = self.loose_bounds.iter().any(|bounds| check_integers_kept(bounds, to).is_err());
+        if to.is_nested() || is_rounded || widen(from, to).as_ref() != Some(to) {
             return Ok(ColumnStatistics { null_counts, ..Self::unknown(to, self.min.len()) });
         }
         ColumnStatistics::new(
