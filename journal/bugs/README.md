@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 78 | 2 |
-| Wrong answers | 322 | 22 |
+| Wrong answers | 323 | 21 |
 | Crashes and hangs | 77 | 17 |
 | Security | 26 | 5 |
 | Other broken promises | 187 | 61 |
-| **All** | 690 | 107 |
+| **All** | 691 | 106 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -398,7 +398,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A text file that is rewritten at the same size is read with its old contents' decimal mark and order of dates](tables-rewrite-of-one-size-keeps-its-notation.md) | **open** | new |
 | [A JSONL file that is written again in place can be left out with no warning](tables-rewritten-jsonl-is-dropped.md) | fixed | new, in `6bb287f8` |
 | [A CSV row of only NULLs is dropped, even from Firstlight's own `--output`](tables-row-of-nulls-is-dropped.md) | fixed | new, in `6bb287f8` |
-| [Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both](tables-saved-table-continues-a-history.md) | **open** | new |
+| [Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both](tables-saved-table-continues-a-history.md) | fixed | new |
 | [If a file has the columns `id` and `ID`, a query of `"ID"` silently reads `id`](tables-second-spelling-reads-the-first.md) | fixed | new |
 | [With a clock that is two seconds out, an exact answer holds part of a file that is still growing](tables-skewed-clock-takes-a-growing-file.md) | fixed | new |
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |

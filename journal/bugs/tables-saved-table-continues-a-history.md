@@ -1,6 +1,6 @@
 # Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -10,4 +10,4 @@
 
 **Cause.** `language/catalog.rs` takes whichever of the query's tables has the stream's name. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** A query is refused as its names are looked up, unless that name is a stream's.

@@ -6,7 +6,7 @@ from decimal import Decimal
 import pyarrow as pa
 import pytest
 
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.cluster import running_cluster
 from support.files import SMALL
 from support.landing import ending, exact, write
@@ -66,7 +66,6 @@ def test_a_new_file_of_floats_does_not_merge_ids(cluster, tmp_path, stored):
 
 
 @pytest.mark.parametrize("saved", [control("other"), pytest.param("live", id="same_name")])
-@known_bug("tables-saved-table-continues-a-history", match="the saved table has continued it")
 def test_only_a_stream_continues_a_table(cluster, tmp_path, saved):
     write(tmp_path, "0.parquet", pa.table({"ts": [datetime(2026, 1, 1, tzinfo=UTC)], "id": [1]}))
     cluster.api.run("DROP TABLE IF EXISTS live, other")

@@ -39,6 +39,10 @@ impl LatestTables {
         self.id_pins.extend(more.id_pins);
     }
 
+    pub(super) fn is_of_stream(&self, name: &str) -> bool {
+        self.tables.contains_key(name) && !self.freshness.contains_key(name)
+    }
+
     /// This one table, under another name.
     pub(super) fn renamed(self, name: &str) -> LatestTables {
         LatestTables {

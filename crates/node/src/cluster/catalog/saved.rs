@@ -162,7 +162,7 @@ pub(crate) fn refuse_temporary_reads(name: &str, view: &View, session: &Session)
     )))
 }
 
-/// Nor may a session's own table stand in for the stream that continues an added one.
+/// Nor may a session's own table, or any other, stand in for the stream that continues an added one.
 fn refuse_hidden_continuations(latest: &LatestTables, session: &Session) -> Result<(), Failure> {
     let streams =
         latest.tables.iter().filter_map(|(name, table)| Some((name, table.definition().continuation.as_ref()?)));
@@ -170,6 +170,11 @@ fn refuse_hidden_continuations(latest: &LatestTables, session: &Session) -> Resu
         if session.temporary(stream).is_some() {
             return Err(Failure::Permanent(format!(
                 "Not supported: {name} is continued by {stream}, which is a temporary name in this session; drop that first"
+            )));
+        }
+        if !latest.is_of_stream(stream) {
+            return Err(Failure::Permanent(format!(
+                "The stream {stream}, which continues {name}, is gone; create it again, or add {name} with --reset"
             )));
         }
     }
