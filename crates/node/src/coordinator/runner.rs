@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_compute::Precision;
+use firstlight_model::saved::Draft;
 use firstlight_model::{Failure, SourceCheck};
 use firstlight_protocol::{Commit, Ending, JobState, Verdict, lineage};
 use firstlight_storage::meta::Version;
@@ -124,7 +125,10 @@ impl CoordinatorRunner {
         let write = PendingWrite { membership: &self.membership, exchange: &self.exchange, job: job.id, previous };
         // If the output or the result cannot be saved, the job state that is stored says that the job failed instead.
         if job_state.ending == Some(Ending::Finished) {
-            let assemble = write.run(Awaited::ObjectStore, output::assemble(&job.plan, job_state.epoch, parts));
+            let assemble = write.run(Awaited::ObjectStore, async {
+                self.keep_caveats(&job, answer.as_ref()).await?;
+                output::assemble(&job.plan, job_state.epoch, parts).await
+            });
             if let Err(ending) = self.save_unless_cancelled(&job, assemble).await {
                 (job_state.ending, answer) = (Some(ending), None);
             }
@@ -180,6 +184,14 @@ impl CoordinatorRunner {
             last_event = None;
         }
         Ok(Some(StoredJobState { version, last_event }))
+    }
+
+    /// If the job saves a table, stores with that what its `answer` warns of.
+    async fn keep_caveats(&self, job: &Job, answer: Option<&ArrowAnswer>) -> Result<(), Failure> {
+        let draft = job.plan.change.as_ref().and_then(|change| change.draft.as_ref());
+        let (Some((id, Draft::Table { .. })), Some(answer)) = (draft, answer) else { return Ok(()) };
+        let skipped = answer.skipped_records.unwrap_or(0);
+        self.with_shared_store(|| self.catalog.store_caveats(*id, &answer.warnings, skipped)).await
     }
 
     /// Saves a result in the shared store, if its user's quota has room for it.

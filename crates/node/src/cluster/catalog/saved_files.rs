@@ -5,6 +5,7 @@
 //!
 //! Invariant: once a table's entry has the digest of its list, every later version has just those files and bytes.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,6 +22,9 @@ use super::sample_record::SampleRecord;
 use super::source_record::SourceRecord;
 use super::{Catalog, CatalogEntry, PREFIX, run_blocking};
 
+/// Ends a warning that a table has kept from the answer that it was saved from.
+const WHEN_SAVED: &str = " (That was when a table which this query reads was saved.)";
+
 impl Catalog {
     /// The folder of a saved table's files, as a table's path or a job's output names it.
     pub(crate) fn saved_folder(&self, id: SavedId) -> String {
@@ -29,6 +33,22 @@ impl Catalog {
 
     pub(crate) async fn store_saved_file(&self, id: SavedId, name: &str, bytes: Vec<u8>) -> Result<(), Failure> {
         self.store.put_file(&format!("{}/{name}", id.rows_key()), bytes.into()).await
+    }
+
+    /// Keeps with a new table the warnings of the answer that it is saved from, so that every query of it has them.
+    pub(crate) async fn store_caveats(&self, id: SavedId, warnings: &[String], skipped: u64) -> Result<(), Failure> {
+        let skipped = (skipped > 0).then(|| format!("{skipped} bad records were skipped."));
+        let dated = |it: &String| if it.ends_with(WHEN_SAVED) { it.clone() } else { format!("{it}{WHEN_SAVED}") };
+        let caveats = BTreeSet::from_iter(warnings.iter().chain(&skipped).map(dated));
+        if caveats.is_empty() { Ok(()) } else { self.store.put(&caveats_key(id), encode(&caveats)).await }
+    }
+
+    /// Those warnings. A table that has an `entry` has them there too.
+    async fn caveats(&self, id: SavedId, entry: Option<&CatalogEntry>) -> Result<Vec<String>, Failure> {
+        match entry {
+            Some(entry) => Ok(entry.source.warnings.iter().filter(|it| it.ends_with(WHEN_SAVED)).cloned().collect()),
+            None => self.store.get(&caveats_key(id)).await?.map_or(Ok(Vec::new()), |stored| decode(&stored)),
+        }
     }
 
     /// Seals and indexes the files of a new table, unless that has been done. `reading` says how to read them.
@@ -123,7 +143,9 @@ impl Catalog {
                 };
                 let table = this.sealed_table(id, reading.clone().unwrap_or_default(), former.as_ref(), index).await?;
                 let table = this.store_index(table).await?;
-                if let Some(entry) = this.publish_index(&name, &table, former.as_ref()).await? {
+                let mut source = SourceRecord::of_saved(&table);
+                source.warnings.extend(this.caveats(id, former.as_ref()).await?);
+                if let Some(entry) = this.publish_index(&name, &table, &source, former.as_ref()).await? {
                     return Ok(Some(entry));
                 }
             }
@@ -136,6 +158,7 @@ impl Catalog {
         &self,
         name: &str,
         table: &Arc<Table>,
+        source: &SourceRecord,
         former: Option<&CatalogEntry>,
     ) -> Result<Option<CatalogEntry>, Failure> {
         // The entry also changes with the table's sample.
@@ -149,7 +172,7 @@ impl Catalog {
             samples.flat_map(SampleRecord::segments).for_each(|id| drop(self.segments.remove(&id)));
             let sampling =
                 stored.as_ref().map_or_else(SampleOptions::default, |it| SampleRecord::options_of(it.sample.as_ref()));
-            let entry = self.entry_for(name, table, &sampling, None, stored, SourceRecord::of_saved(table)).await?;
+            let entry = self.entry_for(name, table, &sampling, None, stored, source.clone()).await?;
             if self.swap_entry(name, version, &entry).await? != Put::Conflict {
                 return Ok(Some(entry));
             }
@@ -249,6 +272,10 @@ impl Catalog {
         })
         .await
     }
+}
+
+fn caveats_key(id: SavedId) -> String {
+    format!("{SAVED}/{id}/caveats")
 }
 
 pub(super) fn list_key(id: SavedId) -> String {
