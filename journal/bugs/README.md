@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 78 | 2 |
-| Wrong answers | 323 | 21 |
+| Wrong answers | 324 | 20 |
 | Crashes and hangs | 77 | 17 |
 | Security | 26 | 5 |
 | Other broken promises | 187 | 61 |
-| **All** | 691 | 106 |
+| **All** | 692 | 105 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -409,7 +409,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL](tables-text-turns-into-numbers.md) | fixed | new |
 | [Dates such as `30/12/2026`, numbers beside an `NA` or with a decimal comma, and nested JSON are silently text](tables-text-values-compared-as-text.md) | fixed | new |
 | [A CSV file's `Total` line doubles a sum, with a warning](tables-total-line-counts.md) | fixed | new, in `6bb287f8` |
-| [Subtotals, and totals above a closing note, inflate a sum](tables-totals-above-the-last-line-count.md) | **open** | new, in `6bb287f8` |
+| [Subtotals, and totals above a closing note, inflate a sum](tables-totals-above-the-last-line-count.md) | fixed | new, in `6bb287f8` |
 | [Totals that are no exact sum count with no warning, and the empty row above totals counts](tables-totals-lose-their-warning.md) | fixed | new, in no release |
 | [Wrong Parquet bounds from a writer that is not known to be bad give a wrong exact answer](tables-unknown-writers-bounds-are-believed.md) | fixed | new, in `6bb287f8` |
 | [A zone that `%Z` cannot resolve makes a column of times text, with no warning](tables-unknown-zone-makes-times-text.md) | fixed | new |

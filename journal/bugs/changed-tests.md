@@ -249,3 +249,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - The tests of compactions (`tests/support/compacting.py`, `test_changing_folders.py`, `test_unsettled_folders.py`, `test_unrecognised_compactions.py`, `tests/api/test_following.py`, `tests/faults/test_living_table.py`): their tables are added with `--overlaps compaction`, since the default now refuses. No assertion, workload or limit changed. `test_overlapping_files.py` tests the default. `test_an_append_beside_an_expiry_loses_no_row` demands the refusal, and then the same count with `--overlaps append`.
 - `tests/sql/test_unsettled_folders.py::test_a_partition_is_read_while_the_files_of_another_keep_expiring`: its failure is given as text. pytest abridges any other value, which could cut out the words that mark the known bug.
 - `tests/faults/test_awkward_starts.py::test_a_drop_is_copied_as_soon_as_the_store_takes_it`: it demanded that a drop be confirmed while the store is away, which is [the bug](saved-drop-is-confirmed-without-its-copy.md). Now only the copy after the drop fails. It demands the same repeat and the same inheritance, and also that the first copy failed.
+- `tests/sql/test_csv_footers.py::test_a_total_that_is_no_sum_has_a_warning_until_the_option_confirms_it`: its case of subtotals demanded an answer, which was [inflated](tables-totals-above-the-last-line-count.md). Its grand total is now no sum, and a new test demands that the old file is refused.

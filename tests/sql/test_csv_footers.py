@@ -4,7 +4,6 @@ import gzip
 
 import pytest
 
-from support.bugs import known_bug
 from support.files import assert_right, folder_of, last_event, refusal, rows_and_warnings
 
 COUNT = "SELECT count(*) FROM t"
@@ -66,7 +65,7 @@ def test_the_empty_row_above_totals_is_left_out_with_them(tmp_path):
 SUBTOTALS = "depot,n\nYork,1\nHull,2\nSubtotal,3\nBath,4\nSubtotal,4\nGrand Total,7\n"
 
 
-@pytest.mark.parametrize("text", [SUBTOTALS, "depot,n\nYork,33\nHull,33\nBath,33\nTotal,100\n"])
+@pytest.mark.parametrize("text", [SUBTOTALS.replace("7", "8"), "depot,n\nYork,33\nHull,33\nBath,33\nTotal,100\n"])
 def test_a_total_that_is_no_sum_has_a_warning_until_the_option_confirms_it(tmp_path, text):
     table = folder_of(tmp_path, {"a.csv": text})
     assert "totals" in rows_and_warnings(table, COUNT)[1]
@@ -76,8 +75,24 @@ def test_a_total_that_is_no_sum_has_a_warning_until_the_option_confirms_it(tmp_p
 @pytest.mark.parametrize(
     "text", [SUBTOTALS, "depot,n\nYork,3\nHull,4\nTotal,7\nPrinted on Monday,\n"], ids=["subtotals", "note"]
 )
-@known_bug("tables-totals-above-the-last-line-count", match=r"\((21|14),\)")
 def test_totals_above_the_last_line_do_not_inflate_a_sum(tmp_path, text):
     last = last_event("sql", "SELECT sum(n) FROM t", table=f"t={folder_of(tmp_path, {'a.csv': text})}")
     if last is not None:
         assert [tuple(row.values()) for row in last["rows"]] == [(7,)]
+
+
+def test_totals_are_left_out_with_the_notes_below_them(tmp_path):
+    table = folder_of(tmp_path, {"a.csv": "depot,n\nYork,3\nHull,4\nTotal,7\n,\nPrinted on Monday,\nPage 1,\n"})
+    assert "--keep-totals=false" in refusal(table, COUNT)
+    assert rows_and_warnings(table, COUNT, "--keep-totals=false")[0] == [(2,)]
+
+
+def test_subtotals_are_refused_unless_they_are_called_records(tmp_path):
+    table = folder_of(tmp_path, {"a.csv": SUBTOTALS})
+    assert "has subtotals" in refusal(table, COUNT)
+    assert rows_and_warnings(table, COUNT, "--keep-totals") == ([(6,)], "")
+
+
+@pytest.mark.parametrize("last", ["10:03,total timeout reached,2", "http_requests_total,up,2"])
+def test_a_word_in_a_log_or_a_name_is_no_label(tmp_path, last):
+    assert_right(folder_of(tmp_path, {"a.csv": f"at,message,n\n10:01,ok,1\n10:02,ok,1\n{last}\n"}), COUNT, [(3,)])

@@ -18,6 +18,9 @@ use crate::tables::names::{Suffix, is_part_of_an_output};
 /// So much of a plain file's end shows that most files have no footer.
 const TAIL_BYTES: u64 = 8 << 10;
 
+/// Totals are looked for above so many lines of notes.
+const NOTES_MAX: usize = 3;
+
 /// A compressed file's end can be reached only through all of it, which is done up to this size.
 const COMPRESSED_BYTES_MAX: u64 = 4 << 20;
 
@@ -56,6 +59,15 @@ struct Sum {
     zeros: u64,
 }
 
+/// The lines of which a line has the sum.
+#[derive(Default)]
+enum Summed {
+    #[default]
+    Nothing,
+    AllAbove,
+    AllButSubtotals,
+}
+
 struct Search<'a> {
     listing: &'a TableFiles<'a>,
     file: &'a TextFile<'a>,
@@ -80,11 +92,23 @@ pub fn find(listing: &TableFiles, file: &TextFile) -> Result<Option<Footer>, Fai
     if !is_compressed && options.encoding.is_none() && search.ends_plainly()? {
         return Ok(None);
     }
-    let (last, padding) = unless_bad(search.ending())?;
-    let totals = match last.filter(|last| !keeps_totals && last.fields.iter().any(|it| calls_it_a_total(it))) {
-        Some(last) if unless_bad(search.has_a_sum(&last))? => last,
-        _ => return Ok(padding.filter(|_| !keeps_empty_rows)),
-    };
+    let (mut last, padding) = unless_bad(search.ending(false))?;
+    if !keeps_totals && last.as_ref().is_some_and(|last| is_note(&last.fields)) {
+        last = unless_bad(search.ending(true))?.0;
+    }
+    let no_totals = Ok(padding.filter(|_| !keeps_empty_rows));
+    let Some(totals) = last.filter(|last| !keeps_totals && is_called_totals(&last.fields)) else { return no_totals };
+    match unless_bad(search.summed_by(&totals))? {
+        Summed::Nothing => return no_totals,
+        Summed::AllAbove => {}
+        Summed::AllButSubtotals => {
+            return Err(Failure::Permanent(format!(
+                "{} has subtotals among its records, so sums would be inflated: remove those lines, or give \
+                 --keep-totals and leave them out with WHERE",
+                entry.path
+            )));
+        }
+    }
     if options.keep_totals.is_none() {
         return Err(Failure::Permanent(format!(
             "the last line of {} has the totals of the others, so sums would be doubled: leave it out with \
@@ -103,8 +127,24 @@ fn unless_bad<T: Default>(outcome: Result<T, Failure>) -> Result<T, Failure> {
     }
 }
 
-fn calls_it_a_total(text: &str) -> bool {
-    text.to_lowercase().split(|letter: char| !letter.is_alphabetic()).any(|word| TOTAL_WORDS.contains(&word))
+/// The words of `text` that mean a total. Part of a name, as in `requests_total`, is no word.
+fn total_words(text: &str) -> impl Iterator<Item = &str> {
+    let words = text.split(|letter: char| !letter.is_alphabetic() && letter != '_');
+    words.filter(|word| TOTAL_WORDS.contains(&&*word.to_lowercase()))
+}
+
+/// A label starts its line, or is capitalised, or says nothing else. So "total timeout reached" within a log's line is none.
+fn is_called_totals(fields: &[String]) -> bool {
+    fields.iter().filter(|text| !text.trim().is_empty()).enumerate().any(|(place, text)| {
+        calls_it_only_a_total(text) || total_words(text).any(|word| place == 0 || !word.starts_with(char::is_lowercase))
+    })
+}
+
+/// Whether a record is one piece of text and nothing else, such as `Printed on Monday,`.
+fn is_note(fields: &[String]) -> bool {
+    let mut filled = fields.iter().filter(|text| !text.trim().is_empty());
+    filled.next().is_some_and(|text| text.contains(char::is_alphabetic) && total_words(text).next().is_none())
+        && filled.next().is_none()
 }
 
 /// Whether it is a label such as `Total:` or `Grand total`, which says nothing else.
@@ -121,53 +161,68 @@ fn amounts(text: &str) -> [Option<String>; 2] {
     number_readings(&format!("{sign}{}", text.trim_matches(is_no_digit).replace(' ', "")))
 }
 
+/// None if the record is bad.
+fn fields_of(csv: &mut CsvParser, record: &Record) -> Vec<String> {
+    csv.fields(record).into_iter().flatten().map(|it| it.unwrap_or_default().to_owned()).collect()
+}
+
 impl Search<'_> {
-    /// Whether the last line is seen to be neither empty nor called a total.
+    /// Whether the last line is seen not to be empty, and none of the last few to be called a total.
     fn ends_plainly(&self) -> Result<bool, Failure> {
         let size = self.file.entry.size_bytes;
         let start = size.saturating_sub(TAIL_BYTES);
         let tail = self.opened.read(start, (size - start) as usize).map_err(|error| self.opened.failure(error))?;
         let (tail, delimiter) = (String::from_utf8_lossy(&tail), char::from(self.syntax.delimiter));
-        let line = tail.trim_end_matches(|it| it != delimiter && " \r\n".contains(it)).rsplit_once('\n');
-        Ok(line.is_some_and(|(_, line)| line.contains(|it| it != ' ' && it != delimiter) && !calls_it_a_total(line)))
+        let tail = tail.trim_end_matches(|it| it != delimiter && " \r\n".contains(it));
+        let is_filled = |line: &&str| line.contains(|it| it != delimiter && !" \r".contains(it));
+        let mut last_lines = tail.rsplit('\n').filter(is_filled).take(1 + NOTES_MAX);
+        Ok(tail.rsplit_once('\n').is_some_and(|(_, line)| is_filled(&line))
+            && last_lines.all(|line| total_words(line).next().is_none()))
     }
 
-    /// The last record that is not empty, and the empty rows after it.
-    fn ending(&self) -> Result<(Option<LastRecord>, Option<Footer>), Failure> {
+    /// The last record that is not empty, and the empty rows after it. If it `skips_notes`, it looks only at the last block.
+    fn ending(&self, skips_notes: bool) -> Result<(Option<LastRecord>, Option<Footer>), Failure> {
         let (mut padding, mut bytes) = (None, Vec::new());
-        for block in self.file.blocks.iter().rev() {
-            let (mut last, mut first_empty) = (None, None);
+        let mut csv = CsvParser::new(self.syntax);
+        for block in self.file.blocks.iter().rev().take(if skips_notes { 1 } else { usize::MAX }) {
+            let (mut last, mut first_empty, mut notes) = (None, None, 0);
             self.for_each_record(block, |record, place| {
                 if self.file.dialect.is_empty_row(record) {
                     first_empty.get_or_insert(Footer { has_empty_row: true, ..place });
+                } else if skips_notes && notes < NOTES_MAX && is_note(&fields_of(&mut csv, record)) {
+                    notes += 1;
                 } else {
+                    notes = 0;
                     last = Some((place, first_empty.take()));
                     record.bytes.clone_into(&mut bytes);
                 }
             })?;
             padding = first_empty.or(padding);
             let Some((place, gap)) = last else { continue };
-            let (mut csv, record) =
-                (CsvParser::new(self.syntax), Record { bytes: &bytes, place: 0..0, block_start: 0 });
-            let fields =
-                csv.fields(&record).into_iter().flatten().map(|it| it.unwrap_or_default().to_owned()).collect();
+            let fields = fields_of(&mut csv, &Record { bytes: &bytes, place: 0..0, block_start: 0 });
             return Ok((Some(LastRecord { place, gap, fields }), padding));
         }
         Ok((None, padding))
     }
 
-    /// Whether some number of the `last` record, other than zero, is the sum of those above it.
-    fn has_a_sum(&self, last: &LastRecord) -> Result<bool, Failure> {
+    /// The lines whose sum is some number of the `last` record, other than zero.
+    fn summed_by(&self, last: &LastRecord) -> Result<Summed, Failure> {
         let totals = Vec::from_iter(last.fields.iter().map(|text| amounts(text)));
-        let (mut csv, mut sums, mut records) =
-            (CsvParser::new(self.syntax), vec![[Sum::default(); 2]; totals.len()], 0);
+        let (mut csv, mut records, mut is_above) = (CsvParser::new(self.syntax), 0, true);
+        // Of all the lines, and of those that are not called totals themselves.
+        let mut sums = [(); 2].map(|()| vec![[Sum::default(); 2]; totals.len()]);
         for block in &self.file.blocks {
             self.for_each_record(block, |record, place| {
-                let fields = csv.fields(record).ok().filter(|_| place != last.place);
-                records += u64::from(fields.is_some());
-                for ((text, sums), totals) in fields.into_iter().flatten().zip(&mut sums).zip(&totals) {
-                    let Some(text) = text.filter(|_| totals.iter().any(Option::is_some)) else { continue };
-                    sums.iter_mut().zip(amounts(text)).for_each(|(sum, amount)| sum.add(amount));
+                is_above &= place != last.place;
+                let fields = if is_above { fields_of(&mut csv, record) } else { Vec::new() };
+                records += u64::from(!fields.is_empty());
+                let counted = if is_called_totals(&fields) { 1 } else { 2 };
+                for (column, text) in fields.iter().enumerate().take(totals.len()) {
+                    if totals[column].iter().any(Option::is_some) {
+                        for (mark, amount) in amounts(text).into_iter().enumerate() {
+                            sums[..counted].iter_mut().for_each(|sums| sums[column][mark].add(amount.as_deref()));
+                        }
+                    }
                 }
             })?;
         }
@@ -175,8 +230,15 @@ impl Search<'_> {
         let is_plainly_called = last.fields.iter().any(|it| calls_it_only_a_total(it));
         let count_min = if records == 1 && is_plainly_called { 1 } else { 2 };
         let terms = |sum: &Sum| if is_plainly_called { sum.count } else { sum.count - sum.zeros };
-        let mut pairs = sums.as_flattened().iter().zip(totals.as_flattened());
-        Ok(pairs.any(|(sum, total)| terms(sum) >= count_min && total.as_ref().is_some_and(|it| sum.is_shown_as(it))))
+        let is_shown = |sums: Vec<[Sum; 2]>| {
+            let mut pairs = sums.as_flattened().iter().zip(totals.as_flattened());
+            pairs.any(|(sum, total)| terms(sum) >= count_min && total.as_ref().is_some_and(|it| sum.is_shown_as(it)))
+        };
+        Ok(match sums.map(is_shown) {
+            [true, _] => Summed::AllAbove,
+            [_, true] => Summed::AllButSubtotals,
+            _ => Summed::Nothing,
+        })
     }
 
     fn for_each_record(&self, block: &Range<u64>, mut take: impl FnMut(&Record, Footer)) -> Result<(), Failure> {
@@ -191,7 +253,7 @@ impl Search<'_> {
 }
 
 impl Sum {
-    fn add(&mut self, amount: Option<String>) {
+    fn add(&mut self, amount: Option<&str>) {
         if let Some(amount) = amount.and_then(|it| it.parse::<f64>().ok()) {
             *self =
                 Sum { total: self.total + amount, count: self.count + 1, zeros: self.zeros + u64::from(amount == 0.0) };
