@@ -6,7 +6,7 @@ use firstlight_model::api::TextOptions;
 use super::SHOWN_CHARACTERS;
 use super::inference::InferredType;
 use super::json::{JsonValue, for_each_item, for_each_member};
-use super::lookalikes::{Layouts, Lookalike, lookalike_of};
+use super::lookalikes::{Layouts, Lookalike, is_lettered_code, lookalike_of};
 use super::number_forms::{is_grouped, is_quantity, number_readings};
 use super::spelling::{date_pattern, is_given_null, is_usual_null};
 use super::sql_forms::is_code;
@@ -40,6 +40,8 @@ pub struct Evidence {
     layouts: Layouts,
     /// Whether it has digits that are plainly a code, such as `00501`.
     has_code: bool,
+    /// Whether it has a code of digits and capitals, such as `85123A`.
+    has_lettered_code: bool,
     /// The first value that only text can hold, and the position of its file.
     stray: Option<(String, usize)>,
 }
@@ -173,6 +175,7 @@ impl Evidence {
             Some(Lookalike::Unsortable) => self.layouts = Layouts::Several,
             None => self.has_code |= is_code(text) && text.bytes().skip(1).all(|byte| byte.is_ascii_digit()),
         }
+        self.has_lettered_code |= lookalike.is_none() && is_lettered_code(text);
         self.lookalikes += u64::from(is_word && lookalike.is_some());
         self.widen([its_type; 2]);
         self.note_if_stray(text);
@@ -224,6 +227,7 @@ impl Evidence {
         self.lookalikes += other.lookalikes;
         self.layouts.merge(other.layouts);
         self.has_code |= other.has_code;
+        self.has_lettered_code |= other.has_lettered_code;
         self.stray = self.stray.take().or_else(|| other.stray.clone());
         match (&mut self.nested, &other.nested) {
             (_, None) => {}
@@ -313,7 +317,9 @@ impl Evidence {
 
     /// Whether it is text whose letters would order it wrongly, since at least half of it is amounts or times.
     pub fn is_misordered(&self) -> bool {
+        let has_only_integers = !self.has_point && !self.has_comma && self.notation.dates == Conventions::ANY;
         self.types[0] == InferredType::Text
+            && !(self.has_lettered_code && has_only_integers && self.lookalikes == 0)
             && self.nested.is_none()
             && self.layouts == Layouts::Several
             && self.values + 2 * self.lookalikes >= self.words

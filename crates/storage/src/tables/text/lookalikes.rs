@@ -42,6 +42,15 @@ pub fn lookalike_of(text: &str) -> Option<Lookalike> {
     time_like(text)
 }
 
+/// Whether the text is digits and capitals, as in `85123A` or `SW1A 1AA`, and is no abbreviated amount such as `10K`.
+pub fn is_lettered_code(text: &str) -> bool {
+    let suffix = text.trim_start_matches(|letter: char| letter.is_ascii_digit());
+    text.bytes().all(|byte| byte.is_ascii_digit() || byte.is_ascii_uppercase() || b" -".contains(&byte))
+        && text.bytes().any(|byte| byte.is_ascii_digit())
+        && text.bytes().any(|byte| byte.is_ascii_uppercase())
+        && !["K", "M", "B", "G", "T", "KG", "KM", "L", "H"].contains(&suffix)
+}
+
 fn is_amount(before: &str, digits: &str, after: &str) -> bool {
     if !digits.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,'’".contains(it)) {
         return false;
