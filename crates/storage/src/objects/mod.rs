@@ -124,7 +124,14 @@ impl Address {
 
     /// The object's metadata, or `None` if it does not exist.
     pub(crate) async fn head(&self) -> Result<Option<ObjectMeta>, Failure> {
-        let head = || async { found(self.store().head(&self.key).await).map_err(|it| self.failure("read", it)) };
+        let head = || async {
+            let outcome = found(self.store().head(&self.key).await);
+            // S3's reply to a HEAD has no body, which alone tells a revoked key from a forbidden object.
+            if !self.has_folders() && outcome.as_ref().is_err_and(|it| Refusal::behind(it) == Some(Refusal::Denied)) {
+                _ = self.store().get_range(&self.key, 0..1).await;
+            }
+            outcome.map_err(|error| self.failure("read", error))
+        };
         self.read_request(0, head).await
     }
 
@@ -231,6 +238,11 @@ impl fmt::Debug for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
+}
+
+/// Whether the store will never take a request of this form.
+pub(crate) fn is_unsupported(error: &Error) -> bool {
+    Refusal::behind(error) == Some(Refusal::Unacceptable)
 }
 
 /// `None` for an object that does not exist.

@@ -15,11 +15,13 @@ use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::io::AsyncWriteExt;
 
 use super::{CLAIM, Part, Publication, SUCCESS};
-use crate::objects::{Address, found, refusal_or_outage, wait};
+use crate::objects::{Address, found, is_unsupported, refusal_or_outage, wait};
 
 /// A marker that exists from the submit until the staging folder is discarded.
 const OPEN: &str = "open";
 const MOVES_AT_ONCE: usize = 16;
+
+const NO_IF_MATCH: &str = "the store refuses If-Match";
 /// The largest object that S3 copies in one request.
 const COPY_BYTES_MAX: u64 = 5 << 30;
 
@@ -95,8 +97,12 @@ impl ObjectOutput {
             return Ok(Publication::InPlace);
         }
         let folder = if self.target.has_folders() { self.staging.join("whole")? } else { self.target.clone() };
-        if !self.claim(&folder).await? {
-            return Ok(self.taken());
+        match self.claim(&folder).await {
+            Ok(true) => {}
+            Ok(false) => return Ok(self.taken()),
+            // Any failure would be tried again without end.
+            Err(Failure::Permanent(why)) if why.contains(NO_IF_MATCH) => return Ok(Publication::Taken(why)),
+            Err(failure) => return Err(failure),
         }
         let moves = parts.iter().enumerate().map(|(number, part)| Ok((part.draft.clone(), part.name(number))));
         stream::iter(Vec::from_iter(moves))
@@ -151,7 +157,13 @@ impl ObjectOutput {
         }
         // A zombie of a job that has ended took the lock, and died before it could give it back.
         let mode = PutMode::Update(UpdateVersion { e_tag: seen.e_tag, version: seen.version });
-        lock.store().put_opts(lock.key(), owner.into(), mode.into()).await.map(|_| true).map_err(|_| busy())
+        lock.store().put_opts(lock.key(), owner.into(), mode.into()).await.map(|_| true).map_err(|error| match error {
+            Error::Precondition { .. } | Error::AlreadyExists { .. } | Error::NotFound { .. } => busy(),
+            error if is_unsupported(&error) => Failure::Permanent(format!(
+                "cannot replace {lock}, which an ended job left behind, since {NO_IF_MATCH}: delete it, and run the job again"
+            )),
+            error => lock.failure("write", error),
+        })
     }
 
     async fn unlock(&self) -> Result<(), Failure> {
