@@ -27,4 +27,5 @@ A log is polled by the job's own node, which writes nothing. A folder is listed 
 
 ## What stands in the way
 
-A job that is submitted again starts from no coverage, under a new id. While exact answers are wanted, the first member lists a large folder without a pause.
+A job that is submitted again starts from no coverage, under a new id. That also happens if its coordinator dies between the check and the next
+write of its state, and the table has changed since. While exact answers are wanted, the first member lists a large folder without a pause.

@@ -13,7 +13,7 @@ from support.events import final
 from support.files import FIRSTLIGHT, SMALL, folder_of
 from support.landing import exact
 from support.pause_points import held_in_scan
-from support.processes import kill
+from support.processes import kill, wait_until
 
 SUM = "SELECT sum(n)::BIGINT AS n FROM t"
 #: So many files are too many to check before a job starts.
@@ -79,6 +79,10 @@ def test_what_comes_of_a_table_that_may_be_old_says_so(cluster, tmp_path):
         firstlight.connect(cluster.folder).sql(SUM).exact()
 
 
+def job_state_writes(node) -> float:
+    return node.api.metrics()["firstlight_job_state_writes_total"]
+
+
 def test_a_new_coordinator_does_not_fail_a_job_for_a_later_load(tmp_path):
     with running_cluster(FIRSTLIGHT, tmp_path, nodes=2, **SMALL) as cluster:
         append, (first, second) = add_folder(cluster, tmp_path / "files"), cluster.nodes
@@ -86,6 +90,9 @@ def test_a_new_coordinator_does_not_fail_a_job_for_a_later_load(tmp_path):
             job = first.api.submit(f"{SUM} {comment}", every="10ms")
             # Its own check has been answered by the time that a later job's has.
             assert final(first.api.run(SUM))["rows"] == [{"n": LARGE}]
+            # A successor knows of that check from the next job state. The second write begins once that one is stored.
+            writes = job_state_writes(first)
+            wait_until(lambda: job_state_writes(first) >= writes + 2, "the job's state has been stored again")
             append(1)
             kill(first.pid)
         assert final(list(second.api.watch(job)))["rows"] == [{"n": LARGE}]
