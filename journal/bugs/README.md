@@ -39,7 +39,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`firstlight sql` can say "Created table" and save it nowhere](saved-in-a-private-node.md) | fixed | new, in `6bb287f8` |
 | [A saved table whose index is lost cannot be read, and the error's advice deletes its rows](saved-lost-index-is-fatal.md) | fixed | new, in `6bb287f8` |
 | [If etcd is lost, so are views, published windows, and the names and owners of saved tables](saved-names-are-lost-with-etcd.md) | fixed | new, in `6bb287f8` |
-| [A `DROP` that was reported as refused can run later, and drop a newer table, if a proxy delivers its first try late](saved-refused-statement-runs-later.md) | **open** | new |
+| [A `DROP` that was reported as refused can run later, and drop a newer table, if a proxy delivers its first try late](saved-refused-statement-runs-later.md) | fixed | new |
 | [A drop or an upload that is repeated, or delivered late, destroys a newer table of its name](saved-repeated-request-hits-a-newer-table.md) | fixed | new, in `6bb287f8` |
 | [A change that fails because its token was revoked takes effect](saved-revoked-change-takes-effect.md) | fixed | what was left of `saved-cancelled-change-takes-effect` |
 | [Beside a temporary table, `public.NAME` means the wrong table, and `DISCARD TEMP` does nothing](saved-temporary-name-means-another.md) | fixed | new, in `6bb287f8` |
@@ -48,7 +48,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Once an old copy of the shared store is accepted, a stream's whole table is unreadable](store-accepted-copy-leaves-stream-unreadable.md) | fixed | new |
 | [An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made](store-accepted-copy-loses-its-last-seconds.md) | fixed | new |
 | [An old copy of `--store` under running nodes takes windows, results, saved tables and new streams, which are then lost](store-old-copy-takes-writes.md) | fixed | new, in `6bb287f8` |
-| [A loss of power takes confirmed data on SeaweedFS or HDFS with their default settings](store-that-does-not-sync.md) | **open** | new, in `6bb287f8` |
+| [A loss of power takes confirmed data on SeaweedFS with its default settings](store-that-does-not-sync.md) | **open** | new, in `6bb287f8` |
 | [A node whose clocks both stop can acknowledge a batch for a stream that was dropped and made again](streams-both-clocks-stop.md) | fixed | new, in `6bb287f8` |
 | [A stream's retention deletes records early if most clocks jump ahead](streams-clock-jump-expires-records.md) | fixed | new |
 | [During a rolling upgrade, two wrong clocks of five keep good records out of windows](streams-clocks-vote-within-a-build.md) | fixed | new |
@@ -229,7 +229,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that wakes writes `_SUCCESS` into an output in S3 that its user has taken away](programs-woken-node-marks-an-empty-output.md) | fixed | new |
 | [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
 | [A saved table's part that is damaged before its job ends is sealed as it is](saved-damage-before-the-seal.md) | fixed | what is left of `saved-tables-have-no-checksums` |
-| [A table that is dropped while the store is away comes back, if etcd is lost before the store returns](saved-drop-is-confirmed-without-its-copy.md) | **open** | what is left of `saved-names-are-lost-with-etcd` |
+| [A table that is dropped while the store is away comes back, if etcd is lost before the store returns](saved-drop-is-confirmed-without-its-copy.md) | fixed | what is left of `saved-names-are-lost-with-etcd` |
 | [A new cluster inherits dropped tables or a stranger's, or misses its own](saved-inheritance-takes-the-wrong-tables.md) | fixed | new, and never released |
 | [A job is `finished` before its table is saved, and stays so if it never is](saved-job-finishes-before-its-change.md) | fixed | new, in `6bb287f8` |
 | [After a move, a saved table that lacks a file is answered without it](saved-moved-table-lacks-a-file.md) | fixed | new, in `6bb287f8` |
@@ -370,9 +370,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
 | [Adding a table again by a path with `..` drops its options and its stream](tables-dotted-path-drops-options.md) | fixed | new, in `6bb287f8` |
 | [A CSV header such as `depot,2025,2026` counts as a record, with a warning](tables-doubtful-header-counts.md) | fixed | new, in `6bb287f8` |
-| [With `--header first`, the expiry of the first file silently drops a record of the next](tables-expired-header-takes-a-record.md) | **open** | new |
-| [An append of repetitive rows beside an expiry is taken for a compaction](tables-expiry-looks-like-a-compaction.md) | **open** | new, in `6bb287f8` |
-| [One Parquet file of floats rounds the other files' decimals, and so merges long ids](tables-float-file-rounds-decimals.md) | **open** | new |
+| [With `--header first`, the expiry of the first file silently drops a record of the next](tables-expired-header-takes-a-record.md) | fixed | new |
+| [An append of repetitive rows beside an expiry is taken for a compaction](tables-expiry-looks-like-a-compaction.md) | fixed | new, in `6bb287f8` |
+| [One Parquet file of floats rounds the other files' decimals, and so merges long ids](tables-float-file-rounds-decimals.md) | fixed | new |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
 | [A glob reads an Iceberg table's files as plain Parquet, deleted rows and all](tables-glob-steps-around-a-log.md) | fixed | new |
 | [A file that grows during a compaction fails its table, and may then count twice](tables-grown-file-of-a-compaction.md) | fixed | new, and never released |
@@ -385,7 +385,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's](tables-log-kept-elsewhere.md) | no bug | new |
 | [A compaction counts twice if its writer shortens the bounds of text otherwise](tables-loose-bounds-hide-a-compaction.md) | fixed | new, in `6bb287f8` |
 | [A compaction counts twice once its table is added again without its index](tables-lost-index-forgets-compactions.md) | fixed | new, in `6bb287f8` |
-| [One value in a new JSON file turns a struct's member, or a list's items, into text in silence](tables-member-turns-into-text.md) | **open** | new |
+| [One value in a new JSON file turns a struct's member, or a list's items, into text in silence](tables-member-turns-into-text.md) | fixed | new |
 | [A new file that is moved inside its table during a listing is missed](tables-moved-new-file-is-missed.md) | fixed | new, in `6bb287f8` |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
 | [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
@@ -400,7 +400,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A text file that is rewritten at the same size is read with its old contents' decimal mark and order of dates](tables-rewrite-of-one-size-keeps-its-notation.md) | **open** | new |
 | [A JSONL file that is written again in place can be left out with no warning](tables-rewritten-jsonl-is-dropped.md) | fixed | new, in `6bb287f8` |
 | [A CSV row of only NULLs is dropped, even from Firstlight's own `--output`](tables-row-of-nulls-is-dropped.md) | fixed | new, in `6bb287f8` |
-| [Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both](tables-saved-table-continues-a-history.md) | **open** | new |
+| [Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both](tables-saved-table-continues-a-history.md) | fixed | new |
 | [If a file has the columns `id` and `ID`, a query of `"ID"` silently reads `id`](tables-second-spelling-reads-the-first.md) | fixed | new |
 | [With a clock that is two seconds out, an exact answer holds part of a file that is still growing](tables-skewed-clock-takes-a-growing-file.md) | fixed | new |
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
@@ -408,10 +408,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A new file that is moved between the requests of a store's listing is missed](tables-store-listing-misses-a-moved-file.md) | fixed | new, in `6bb287f8` |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
 | [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
-| [A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL](tables-text-turns-into-numbers.md) | **open** | new |
+| [A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL](tables-text-turns-into-numbers.md) | fixed | new |
 | [Dates such as `30/12/2026`, numbers beside an `NA` or with a decimal comma, and nested JSON are silently text](tables-text-values-compared-as-text.md) | fixed | new |
 | [A CSV file's `Total` line doubles a sum, with a warning](tables-total-line-counts.md) | fixed | new, in `6bb287f8` |
-| [Subtotals, and totals above a closing note, inflate a sum](tables-totals-above-the-last-line-count.md) | **open** | new, in `6bb287f8` |
+| [Subtotals, and totals above a closing note, inflate a sum](tables-totals-above-the-last-line-count.md) | fixed | new, in `6bb287f8` |
 | [Totals that are no exact sum count with no warning, and the empty row above totals counts](tables-totals-lose-their-warning.md) | fixed | new, in no release |
 | [Wrong Parquet bounds from a writer that is not known to be bad give a wrong exact answer](tables-unknown-writers-bounds-are-believed.md) | fixed | new, in `6bb287f8` |
 | [A zone that `%Z` cannot resolve makes a column of times text, with no warning](tables-unknown-zone-makes-times-text.md) | fixed | new |
@@ -424,7 +424,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Wrong statistics in a Parquet footer give a wrong exact answer](tables-wrong-parquet-bounds.md) | fixed | new |
 | [A query's zone moves the times of Parquet files that are not of their column's kind](tables-zone-moves-the-other-kind-of-file.md) | fixed | new |
 | [One Parquet file with zoned times moves the hours and days of a table's other files](tables-zoned-file-moves-the-others.md) | fixed | new, in `6bb287f8` |
-| [One new partition folder with an offset moves the other partitions' days, in a time zone](tables-zoned-folder-moves-the-others.md) | **open** | new |
+| [One new partition folder with an offset moves the other partitions' days, in a time zone](tables-zoned-folder-moves-the-others.md) | fixed | new |
 | [`AT TIME ZONE` shifts the wrong way on a CSV or JSON column whose times end in `Z` or an offset](tables-zoned-text-is-a-local-time.md) | fixed | new |
 | [An upgrade changes a running query's casts to `INTERVAL`, and the maps in its published windows](upgrade-intervals-and-maps-change.md) | fixed | new, and never released |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |

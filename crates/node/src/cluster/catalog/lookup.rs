@@ -1,20 +1,26 @@
 //! Gives a new job the latest versions of its tables, and says how current they are.
 //!
-//! Invariant: an exact answer lacks no file that its table's source had at the time which the job names, unless a warning
-//! names that file.
+//! Invariant: an exact answer lacks no file that its table's source had at the submit, unless a warning names that file.
+//! For a large table that was given `--check-every`, that holds of the time which the job names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::Utc;
-use firstlight_model::{Failure, Freshness, PinnedTable, Plan, SourceCheck};
+use firstlight_model::{Failure, Freshness, PinnedTable, Plan, SourceCheck, age_note};
 use firstlight_sql::Tables;
 use firstlight_storage::streams::StreamTable;
 use firstlight_storage::tables::Table;
 use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
 
 use super::following::{Checked, Patience};
 use super::{Catalog, CatalogEntry, is_plain};
+
+/// How long a submit waits for one side of an overlap to be deleted, and how often it looks.
+const OVERLAP_WAIT: Duration = Duration::from_secs(2);
+const OVERLAP_POLL: Duration = Duration::from_millis(250);
 
 /// Tables for a new job.
 #[derive(Default)]
@@ -39,6 +45,10 @@ impl LatestTables {
     pub(crate) fn add_private(&mut self, name: &str, table: Arc<Table>) {
         self.tables.insert(name.to_owned(), table);
         self.has_drafts = true;
+    }
+
+    pub(super) fn is_of_stream(&self, name: &str) -> bool {
+        self.tables.contains_key(name) && !self.freshness.contains_key(name)
     }
 
     /// This one table, under another name.
@@ -96,11 +106,10 @@ impl Catalog {
         Ok(latest)
     }
 
-    /// Makes the checks that a job's submit could not wait for, and fails if one shows that its version was not current.
-    /// Returns the warnings that its answers must carry.
-    pub(crate) async fn confirm(self: &Arc<Self>, plan: &Plan) -> Result<Vec<String>, Failure> {
+    /// Makes the checks of this `kind` that a job's submit left for later. Fails if one shows that its version was not current.
+    pub(crate) async fn confirm(self: &Arc<Self>, plan: &Plan, kind: SourceCheck) -> Result<(), Failure> {
         for pin in plan.tables() {
-            if plan.freshness.get(&pin.name).is_some_and(|freshness| freshness.check == SourceCheck::Pending)
+            if plan.freshness.get(&pin.name).is_some_and(|freshness| freshness.check == kind)
                 && let Some(entry) = self.checked_entry(&pin.name.to_lowercase()).await?
             {
                 entry.source.refuse_if_stuck(&pin.name)?;
@@ -109,8 +118,16 @@ impl Catalog {
                 }
             }
         }
-        let halts = self.halt_warnings(plan).await?;
-        Ok(plan.freshness.values().flat_map(|freshness| freshness.warnings.clone()).chain(halts).collect())
+        Ok(())
+    }
+
+    /// The warnings that a job's answers must carry. What a job saves is used by those who never saw its `as_of`.
+    pub(crate) async fn warnings(self: &Arc<Self>, plan: &Plan) -> Result<Vec<String>, Failure> {
+        let of_files = plan.freshness.values().flat_map(|freshness| freshness.warnings.clone());
+        let is_saved_old = |it: &Freshness| it.check == SourceCheck::Periodic && plan.options.output.is_some();
+        let ages = plan.freshness.iter().filter(|(_, it)| is_saved_old(it)).map(|(name, it)| age_note(name, it.time));
+        let warnings = Vec::from_iter(of_files.chain(ages));
+        Ok([warnings, self.halt_warnings(plan).await?].concat())
     }
 
     /// The entry of an added table that a job which is submitted now is to read.
@@ -118,10 +135,11 @@ impl Catalog {
         let (asked, stored_name) = (Utc::now(), name.to_lowercase());
         let Some(entry) = self.entry(&stored_name).await? else { return Ok(None) };
         let is_outdated = self.files_of(name, entry.version).await?.is_outdated();
-        let (time, check, entry) = if entry.source.needs_no_check() && !is_outdated {
-            (self.last_current(&entry), SourceCheck::Periodic, entry)
+        let check = entry.source.check_for_a_job();
+        let (time, check, entry) = if check != SourceCheck::AtSubmit && !is_outdated {
+            (self.last_current(&entry), check, entry)
         } else {
-            match self.check(&stored_name, &entry, Patience::Brief).await? {
+            match Box::pin(self.check_past_overlap(&stored_name, &entry)).await? {
                 Checked::Entry(entry) => (asked, SourceCheck::AtSubmit, *entry),
                 Checked::Dropped => return Ok(None),
                 Checked::Unknown(failure) if is_outdated => return Err(failure),
@@ -131,6 +149,20 @@ impl Catalog {
         entry.source.refuse_if_stuck(name)?;
         let (commit, warnings) = (entry.source.commit.clone(), entry.source.warnings.clone());
         Ok(Some((entry, Freshness { time, commit, check, warnings })))
+    }
+
+    /// Checks a table for a submit. If files overlap, it waits a little for a compaction to delete its inputs.
+    async fn check_past_overlap(self: &Arc<Self>, name: &str, entry: &CatalogEntry) -> Result<Checked, Failure> {
+        let mut checked = self.check(name, entry, Patience::Brief).await?;
+        let deadline = Instant::now() + OVERLAP_WAIT;
+        while let Checked::Entry(entry) = &checked
+            && entry.source.overlap.is_some()
+            && Instant::now() < deadline
+        {
+            sleep(OVERLAP_POLL).await;
+            checked = self.check(name, entry, Patience::Brief).await?;
+        }
+        Ok(checked)
     }
 
     /// A sample that cannot be loaded costs a new job only time.

@@ -6,32 +6,31 @@
 //! | --- | --- |
 //! | new, or overwritten | takes it in |
 //! | still being written | leaves it for later |
-//! | a compaction of files that are still there | has either it or them, and fails if neither would give each row once |
+//! | like a compaction of files that are still there | has either it or them, and names both, unless [`Overlaps`] says that all count |
 //! | a new hard link to another | leaves it out |
 //! | gone | drops it if removals are accepted, and otherwise keeps it as *lost*, which no job can read |
 
 use std::collections::HashSet;
 use std::time::Instant;
 
-use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use firstlight_model::Failure;
-use firstlight_model::api::TableDefinition;
+use firstlight_model::api::{Overlaps, TableDefinition};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::compaction::{self, Compaction, Ledger};
 use super::links::Links;
+use super::reinterpretation::refuse_other_reading;
 use super::unfinished::{Signs, ends_within_a_line, is_unfinished};
-use super::{CHEAP_FILES_MAX, HELD_BACK, Occasion, Snapshot, SnapshotSource, SourceState};
+use super::{CHEAP_FILES_MAX, HELD_BACK, Occasion, Snapshot, SnapshotSource, SourceState, subject};
 use crate::objects::Address;
-use crate::tables::column_names::find_field;
 use crate::tables::files::{FileEntry, Folder};
 use crate::tables::index::Index;
 use crate::tables::indexing::indexing_threads;
 use crate::tables::inspection::{BlockSizes, in_parallel};
 use crate::tables::names::is_known_not_to_be_data;
 use crate::tables::refresh::with_lost_files;
-use crate::tables::{Table, build, is_same_place, text};
+use crate::tables::{Table, build, is_same_place};
 
 /// Each file of a small table may have a few checksums beside it.
 const CHEAP_NAMES_MAX: usize = 4 * CHEAP_FILES_MAX;
@@ -46,6 +45,8 @@ const SLOWLY_LISTED_BYTES_MAX: u64 = 10_000_000_000;
 
 /// How often a folder that changes while it is listed or indexed is listed again.
 const LISTINGS_MAX: usize = 8;
+
+const NAMED_FILES_MAX: usize = 5;
 
 pub(super) struct FolderSource {
     definition: TableDefinition,
@@ -73,6 +74,7 @@ struct Comparison<'a> {
     listed: &'a [FileEntry],
     previous: Option<&'a Table>,
     occasion: Occasion,
+    overlaps: Overlaps,
 }
 
 #[async_trait]
@@ -81,7 +83,7 @@ impl SnapshotSource for FolderSource {
         Ok(state_of(&Folder::list_few(self.definition.path.clone()).await?))
     }
 
-    fn snapshot(&self, previous: Option<&Table>, occasion: Occasion) -> Result<Snapshot, Failure> {
+    fn snapshot(&self, previous: Option<&Table>, occasion: Occasion, overlaps: Overlaps) -> Result<Snapshot, Failure> {
         let definition = &self.definition;
         let previous = previous.filter(|previous| is_same_place(&previous.definition().path, &definition.path));
         indexing_threads(definition)?.install(|| {
@@ -89,7 +91,8 @@ impl SnapshotSource for FolderSource {
             let mut listings = 1;
             loop {
                 let links = Links::among(&folder, &listed, previous);
-                let comparison = Comparison { definition, folder: &folder, listed: &links.kept, previous, occasion };
+                let comparison =
+                    Comparison { definition, folder: &folder, listed: &links.kept, previous, occasion, overlaps };
                 let failure = match comparison.index() {
                     Ok((table, selection)) => {
                         let mut warnings = selection.warnings(&folder);
@@ -97,6 +100,7 @@ impl SnapshotSource for FolderSource {
                         warnings.extend(table.index.layout.dialects.assumptions());
                         warnings.extend(table.index.layout.refresh_info.mixed_zones.iter().map(|it| it.warning()));
                         return Ok(Snapshot {
+                            overlap: selection.overlap(&folder),
                             table,
                             commit: None,
                             state: selection.unfinished.is_empty().then(|| state_of(&listed)),
@@ -168,7 +172,11 @@ impl FolderSource {
 
 impl Comparison<'_> {
     fn index(&self) -> Result<(Table, Selection), Failure> {
-        let known = self.previous.map_or(&[][..], |previous| &previous.index.layout.refresh_info.compactions);
+        let is_append = self.overlaps == Overlaps::Append;
+        let known = self
+            .previous
+            .filter(|_| !is_append)
+            .map_or(&[][..], |previous| &previous.index.layout.refresh_info.compactions);
         let indexed = HashSet::from_iter(self.previous_files());
         let mut ledger = Ledger::new(self.folder, self.listed, known, &indexed, self.occasion.accepts_removals());
         let mut new = Vec::from_iter(self.listed.iter().filter(|file| !indexed.contains(file) && !ledger.knows(file)));
@@ -184,7 +192,7 @@ impl Comparison<'_> {
         let takes_all =
             self.previous.is_none() && (self.occasion == Occasion::Reset || self.listed.len() > CHEAP_FILES_MAX);
         let mut drafted = None;
-        if !takes_all && !new.is_empty() {
+        if !takes_all && !is_append && !new.is_empty() {
             // Only an index of the new files can show that they are compactions, alone or with outputs that came earlier.
             let mut draft = ledger.draft();
             let selection = self.with_parts(self.select(&unfinished, &mut draft)?, &draft);
@@ -304,6 +312,19 @@ impl Selection {
             && self.compactions == info.compactions
     }
 
+    fn overlap(&self, folder: &Folder) -> Option<String> {
+        let left_out = subject(folder, self.duplicates.iter())?;
+        let related = HashSet::<_>::from_iter(self.compactions.iter().flat_map(Compaction::files));
+        let others = Vec::from_iter(self.taken.iter().filter(|file| related.contains(file)).map(|file| &*file.path));
+        let mut names = others[..others.len().min(NAMED_FILES_MAX)].join(", ");
+        if others.is_empty() {
+            names = "other files".to_owned();
+        } else if others.len() > NAMED_FILES_MAX {
+            names += &format!(" and {} more", others.len() - NAMED_FILES_MAX);
+        }
+        Some(format!("{left_out} made of rows that are also in {names}"))
+    }
+
     fn warnings(&self, folder: &Folder) -> Vec<String> {
         let warning =
             |files: &[FileEntry], why| Some(format!("{} left out for now, as {why}.", subject(folder, files.iter())?));
@@ -312,47 +333,6 @@ impl Selection {
             .flatten()
             .collect()
     }
-}
-
-/// A new file must not change how the others are read. One stray value in it would have every query compare a column's
-/// numbers or dates as text.
-fn refuse_other_reading(previous: &Table, table: &Table) -> Result<(), Failure> {
-    let decayed = previous.schema().fields().iter().enumerate().find(|&(column, field)| {
-        let now = find_field(table.schema().fields(), field.name()).map(|(_, now)| now.data_type());
-        !field.data_type().is_string()
-            && !field.data_type().is_null()
-            && now.is_some_and(DataType::is_string)
-            && !previous.is_all_null(column)
-    });
-    let (known, layout) = (HashSet::<_>::from_iter(previous.index.layout.files.iter()), &table.index.layout);
-    let Some(new_files) = subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file))) else {
-        return Ok(());
-    };
-    // Today's rules may themselves find other lines than an outdated index has.
-    let reread = text::reread_file(&previous.index, &table.index).filter(|_| !previous.is_outdated());
-    let complaint = match (decayed, reread) {
-        (Some((_, field)), _) => format!(
-            "the column {} would now be text: mend the values, or run `firstlight table add` again, which accepts that, \
-             and can name a value that stands for NULL with --null, or set the type with --schema",
-            field.name()
-        ),
-        (_, Some(file)) => format!(
-            "{} would now be read with another header, delimiter or quoting: run `firstlight table add` again, which \
-             accepts that, and can set them with --header, --delimiter and --quoting",
-            file.path
-        ),
-        _ => return Ok(()),
-    };
-    Err(Failure::Permanent(format!("{new_files} new, and {complaint}")))
-}
-
-/// Starts a sentence about some files, if there are any.
-fn subject<'a>(folder: &Folder, mut files: impl Iterator<Item = &'a FileEntry>) -> Option<String> {
-    let first = folder.path_of(files.next()?);
-    Some(match files.count() {
-        0 => format!("{} is", first.display()),
-        others => format!("{} and {others} more are", first.display()),
-    })
 }
 
 /// Whether an object store would be slow to list these files for each query of a rush.
