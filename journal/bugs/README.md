@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 77 | 3 |
 | Wrong answers | 315 | 29 |
-| Crashes and hangs | 78 | 16 |
+| Crashes and hangs | 78 | 17 |
 | Security | 26 | 5 |
 | Other broken promises | 187 | 61 |
-| **All** | 683 | 114 |
+| **All** | 683 | 115 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -491,6 +491,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A failed read of a slow store moved its node's reducers, which loaded the store more](jobs-slow-store-feeds-on-itself.md) | fixed | new, in `6bb287f8` |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
+| [On an overloaded large cluster, a job with large state can go over 10 s without a refresh](jobs-wide-shuffle-outlasts-its-reserve.md) | **open** | new, in `3d0ee349` |
 | [An idle PostgreSQL session keeps a finished job's memory, and other queries wait an hour for it](memory-ended-job-keeps-its-program.md) | fixed | new, in `6bb287f8` |
 | [Two jobs can wait an hour for each other's memory on two nodes, after a takeover](memory-jobs-wait-in-a-circle.md) | fixed | new, in `6bb287f8` |
 | [One job's partial results take its coordinator to six times `--memory`, and kill node after node](memory-partial-results-kill-coordinators.md) | fixed | new, in `6bb287f8` |
