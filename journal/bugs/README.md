@@ -4,9 +4,9 @@
 | --- | ---: | ---: |
 | Lost data | 77 | 3 |
 | Wrong answers | 315 | 29 |
-| Crashes and hangs | 78 | 17 |
+| Crashes and hangs | 78 | 16 |
 | Security | 26 | 5 |
-| Other broken promises | 187 | 61 |
+| Other broken promises | 187 | 62 |
 | **All** | 683 | 115 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
@@ -491,7 +491,6 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A failed read of a slow store moved its node's reducers, which loaded the store more](jobs-slow-store-feeds-on-itself.md) | fixed | new, in `6bb287f8` |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
-| [On an overloaded large cluster, a job with large state can go over 10 s without a refresh](jobs-wide-shuffle-outlasts-its-reserve.md) | **open** | new, in `3d0ee349` |
 | [An idle PostgreSQL session keeps a finished job's memory, and other queries wait an hour for it](memory-ended-job-keeps-its-program.md) | fixed | new, in `6bb287f8` |
 | [Two jobs can wait an hour for each other's memory on two nodes, after a takeover](memory-jobs-wait-in-a-circle.md) | fixed | new, in `6bb287f8` |
 | [One job's partial results take its coordinator to six times `--memory`, and kill node after node](memory-partial-results-kill-coordinators.md) | fixed | new, in `6bb287f8` |
@@ -681,6 +680,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |
 | [A `UNION ALL` of large aggregates failed with "No field named", if a column had a subquery and the union was sorted or filtered](jobs-united-aggregates-lose-their-names.md) | fixed | found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md) |
 | [The first query of a table fails if its sample's index is lost](jobs-unpinned-sample-index-is-lost.md) | fixed | new, in `6bb287f8` |
+| [On an overloaded large cluster, a job with large state can go over 10 s without a refresh](jobs-wide-shuffle-outlasts-its-reserve.md) | **open** | new, in `3d0ee349` |
 | [A Delta table below a folder with `%` in its name, or an Iceberg table with distant metadata, has its files called gone](lakes-files-sought-in-the-wrong-folder.md) | fixed | new, in `6bb287f8` |
 | [A small Iceberg table gives old answers for a minute once it has had 1,000 commits](lakes-many-commits-make-it-stale.md) | fixed | new, in `6bb287f8` |
 | [An Iceberg table with two partition columns of one decimal type is called malformed](lakes-repeated-avro-type-is-refused.md) | fixed | new |

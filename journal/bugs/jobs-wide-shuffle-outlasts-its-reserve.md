@@ -1,7 +1,7 @@
 # On an overloaded large cluster, a job with large state can go over 10 s without a refresh
 
 - **Status:** open
-- **Class:** 3
+- **Class:** 5
 - **Reported as:** new, in `3d0ee349`
 - **Found by:** a design review, in the simulator
 - **Tests:** `crates/sim/tests/load.rs::a_wide_heavy_job_is_refreshed_in_time_under_overload`

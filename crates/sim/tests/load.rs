@@ -23,7 +23,10 @@ fn four_times_the_capacity_delays_neither_openings_nor_refreshes() {
 fn assert_refreshes_are_on_time(nodes: u32, times_capacity: u32, seed: u64) {
     let waits = Load { seed, ..Load::working_day(nodes, times_capacity) }.run();
     for (kind, gaps) in [("light", &waits.refreshes), ("heavy", &waits.heavy_refreshes)] {
-        assert!(*gaps.last().unwrap() < REFRESH_MAX, "a {kind} job's refresh is late, with seed {seed}:\n{waits}");
+        assert!(
+            gaps.last().is_some_and(|&gap| gap < REFRESH_MAX),
+            "a {kind} job's refresh is late, with seed {seed}:\n{waits}"
+        );
     }
 }
 

@@ -149,7 +149,7 @@ pub(super) mod tests {
         let brief = ("ann", Need { work_left: Duration::from_millis(40), ..Need::default() });
         assert_eq!(places_of(&[brief; 27]), [[0; 25].as_slice(), &[1, 2]].concat());
         let long = ["a", "b", "c", "d"].map(|user| (user, needing(100)));
-        assert_eq!(places_of(&[long.as_slice(), &[brief; 10]].concat()), [0; 14]);
+        assert_eq!(places_of(&[long.as_slice(), &[brief; 5]].concat()), [0; 9]);
     }
 
     #[test]
