@@ -13,6 +13,7 @@ use super::small_keys::groups_by_small_keys;
 use super::{joins, stored, within_keys};
 use crate::analysis::estimable_form::EstimableForm;
 use crate::analysis::sample_key::{counts_keys, grouped_by_key_first, on_key_samples};
+use crate::analysis::within_keys::WithinKeys;
 use crate::error::{Error, Result};
 use crate::language::{Query, Tables};
 use crate::physical::{BranchSource, PhysicalPlan};
@@ -60,12 +61,18 @@ fn has_key_list(query: &Query, options: &Options) -> Result<bool> {
 
 fn plan_of(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let query = rewritten(query.clone(), &request.options)?;
-    if !window_totals::pays(&query, &request.options)? {
+    if !window_totals::pays(&query, &request.options)? || may_run_within_keys(&query, tables)? {
         return laid_out(request, &query, tables);
     }
     let mut plan = laid_out(request, &window_totals::as_joins(query, &request.options)?, tables)?;
     plan.planner.joins_window_totals = true;
     Ok(plan)
+}
+
+/// Whether the query may keep its windows for the sake of estimates. A blocking run must then add floats up as those do.
+fn may_run_within_keys(query: &Query, tables: &Tables) -> Result<bool> {
+    let mut variants = on_key_samples(query, tables)?.into_iter().map(|(by_key, _)| by_key).chain([query.clone()]);
+    variants.try_fold(false, |any, variant| Ok(any || WithinKeys::of(&variant.plan)?.is_some()))
 }
 
 fn laid_out(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {

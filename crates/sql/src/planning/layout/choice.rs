@@ -275,28 +275,29 @@ fn count_groups(
     node: &Aggregate,
     then: impl Fn(&Page) -> Result<Page>,
 ) -> Result<u64> {
-    let Recapture { here, there, again, blocks } = Recapture::of(planning_sample, node, then)?;
+    let Recapture { here, there, again, blocks, .. } = Recapture::of(planning_sample, node, then)?;
     // There can be no more groups than if no key recurred in any other block.
     let if_none_recur = here.max(there) * blocks;
     Ok((here * there).checked_div(again).map_or(if_none_recur, |it| it.min(if_none_recur)) as u64)
 }
 
-/// A high estimate of the groups of `node`: as if every block had as many new ones as the second that is looked at. Unlike
-/// capture-recapture, that is not misled by a few common keys among many rare ones. `None` if no sample can be taken.
-pub(super) fn most_groups(node: &Aggregate) -> Result<Option<u64>> {
+/// About how many rows `node` aggregates, and a high estimate of its groups: as if every block had as many new ones as one of
+/// the two that are looked at. Unlike capture-recapture, that is not misled by a few common keys among many rare ones. `None`
+/// if no sample can be taken.
+pub(super) fn rows_and_most_groups(node: &Aggregate) -> Result<Option<(u64, u64)>> {
     let Some(sample) = PlanningSample::of(&LogicalPlan::Aggregate(node.clone()))? else { return Ok(None) };
     let Some(node) = &sample.split.grouping else { return Ok(None) };
-    let Recapture { here, there, again, blocks } = Recapture::of(&sample, node, |page| Ok(page.clone()))?;
-    // Blocks that a filter empties say nothing of the others.
-    Ok((here.min(there) > 0).then(|| (again + (here.max(there) - again) * blocks) as u64))
+    let Recapture { here, there, again, blocks, rows } = Recapture::of(&sample, node, |page| Ok(page.clone()))?;
+    Ok(Some(((rows * blocks / 2) as u64, (again + here.max(there).saturating_sub(again) * blocks) as u64)))
 }
 
-/// The numbers of keys in two of so many `blocks`, and in both.
+/// The numbers of keys in two of so many `blocks`, and in both, with the `rows` that the two gave.
 struct Recapture {
     here: usize,
     there: usize,
     again: usize,
     blocks: usize,
+    rows: usize,
 }
 
 impl Recapture {
@@ -306,13 +307,20 @@ impl Recapture {
         then: impl Fn(&Page) -> Result<Page>,
     ) -> Result<Recapture> {
         let (grouping, blocks) = (Grouping::new(node, false)?, planning_sample.split.needed_blocks()?);
-        let seen_in = |place: usize| {
+        let mut rows = 0;
+        let mut seen_in = |place: usize| {
             let block = blocks.iter().nth(place).expect("a planning sample has blocks");
-            then(&page_of(&grouping, |sink| planning_sample.read(block, sink))?)
+            let count_and_group = |sink: Sink<'_>| {
+                planning_sample.read(block, &mut |batch| {
+                    rows += batch.count;
+                    sink(batch)
+                })
+            };
+            then(&page_of(&grouping, count_and_group)?)
         };
         let (here, there) = (seen_in(blocks.len() / 4)?, seen_in(blocks.len() * 3 / 4)?);
         let again = here.hashes().iter().filter(|hash| there.hashes().binary_search(hash).is_ok()).count();
-        Ok(Recapture { here: here.rows(), there: there.rows(), again, blocks: blocks.len() })
+        Ok(Recapture { here: here.rows(), there: there.rows(), again, blocks: blocks.len(), rows })
     }
 }
 

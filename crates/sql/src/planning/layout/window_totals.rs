@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 };
 use firstlight_model::Options;
 
-use super::choice::most_groups;
+use super::choice::rows_and_most_groups;
 use crate::analysis::size_limits::SizeLimits;
 use crate::error::Result;
 use crate::language::Query;
@@ -27,7 +27,7 @@ use crate::planning::sample::within_work_limit;
 /// Every partition of the join holds all the totals.
 const TOTALS_MAX: u64 = 1 << 16;
 
-/// Whether the query has such windows over large tables, and a planning sample shows that each has few partitions.
+/// Whether the query has such windows over large tables, and a planning sample shows that each has many rows in few partitions.
 pub(crate) fn pays(query: &Query, options: &Options) -> Result<bool> {
     let mut all_totals = Vec::new();
     query.plan.apply_with_subqueries(|node| {
@@ -35,8 +35,9 @@ pub(crate) fn pays(query: &Query, options: &Options) -> Result<bool> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     let are_few = |totals: &Aggregate| {
+        let rows_min = SizeLimits::of(options).rows_in_a_window(totals.input.schema());
         // A block that cannot be read, or a key that fails, is left for the job to report.
-        totals.group_expr.is_empty() || most_groups(totals).ok().flatten().is_some_and(|groups| groups <= TOTALS_MAX)
+        matches!(rows_and_most_groups(totals), Ok(Some((rows, ..=TOTALS_MAX))) if rows > rows_min)
     };
     Ok(!all_totals.is_empty() && within_work_limit(|| Ok(all_totals.iter().all(are_few)))? == Some(true))
 }
