@@ -35,7 +35,7 @@ pub fn of_slices(page: &Page, partitions: u32) -> u64 {
 pub fn in_steps(page: &Page, partitions: u32) -> Result<u64> {
     let mut digest = 0_u64;
     for first in (0..page.rows()).step_by(ROWS_IN_A_STEP) {
-        if first > 0 {
+        if page.rows() > ROWS_IN_A_STEP {
             budget::check()?;
         }
         let rows = page.batch().slice(first, ROWS_IN_A_STEP.min(page.rows() - first));

@@ -2,9 +2,9 @@
 
 use std::slice::from_ref;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{ArrayData, ArrayRef, AsArray, Capacities, MutableArrayData, RecordBatch, make_array};
 use arrow::compute::concat;
-use arrow::datatypes::Int64Type;
+use arrow::datatypes::{DataType, Int64Type};
 
 use super::alignment::Alignment;
 use super::column::Column;
@@ -53,11 +53,11 @@ impl Aggregation {
                 budget::check()?;
             }
         }
-        let column = |place: usize| {
-            budget::check()?;
-            concat(&Vec::from_iter(merged.iter().map(|page| page.batch().column(place).as_ref()))).map_err(failure)
-        };
-        self.page((0..self.schema.fields().len()).map(column).collect::<Result<_>>()?)
+        let column = |place: usize| concat_in_steps(merged.iter().map(|page| page.batch().column(place)));
+        let columns = (0..self.schema.fields().len()).map(column).collect::<Result<_>>()?;
+        // Even freeing so much takes a while.
+        merged.into_iter().try_for_each(|_| budget::check())?;
+        self.page(columns)
     }
 
     /// Gives each group of `page` new `keys`, and merges those that then agree. The page may be of any aggregation with the
@@ -149,4 +149,25 @@ impl Aggregation {
         }
         self.page(columns)
     }
+}
+
+/// Like [`concat()`], but the task may yield after each piece. Most of the time goes to faulting in the result's memory.
+fn concat_in_steps<'a>(pieces: impl Iterator<Item = &'a ArrayRef>) -> Result<ArrayRef> {
+    let pieces = Vec::from_iter(pieces.map(|piece| piece.to_data()));
+    let rows = pieces.iter().map(ArrayData::len).sum();
+    let capacities = match pieces[0].data_type() {
+        DataType::List(_) => {
+            let entries = pieces.iter().map(|piece| piece.child_data()[0].len()).sum();
+            Capacities::List(rows, Some(Box::new(Capacities::Array(entries))))
+        }
+        _ => Capacities::Array(rows),
+    };
+    let mut whole = MutableArrayData::with_capacities(pieces.iter().collect(), false, capacities);
+    for (place, piece) in pieces.iter().enumerate() {
+        whole.try_extend(place, 0, piece.len()).map_err(failure)?;
+        budget::check()?;
+    }
+    let mut whole = make_array(whole.freeze());
+    whole.shrink_to_fit();
+    Ok(whole)
 }
