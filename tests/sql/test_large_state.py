@@ -16,16 +16,31 @@ from support.tables import Tables
 #: A parcel has three rows that lie far apart. One row of one parcel has a service of its own.
 ROWS = """SELECT id, step, CASE WHEN id = 4321 AND step = 1 THEN 'a rare one' ELSE 'service ' || id % 3 END AS service,
     nullif((id * 7 + step) % 200, 0)::INT AS depot, nullif((id + step) % 97 / 4, 1)::DECIMAL(9, 2) AS charge
-    FROM range(3) s(step), range(40000) r(id) ORDER BY step, id"""
+    FROM range(3) s(step), range({}) r(id) ORDER BY step, id"""
 SMALL_ROWS = 50_000
 
 
 @pytest.fixture(scope="module")
 def tables(made_once) -> Tables:
     def write(folder: Path) -> Tables:
-        return {"t": data.write_parquet_folder(folder / "t", data.select(ROWS), 4000)}
+        return {"t": data.write_parquet_folder(folder / "t", data.select(ROWS.format(40_000)), 4000)}
 
     return made_once("large state", write)
+
+
+@pytest.fixture(scope="module")
+def large_tables(made_once) -> Tables:
+    def write(folder: Path) -> Tables:
+        return {"t": data.write_parquet_folder(folder / "t", data.select(ROWS.format(1_400_000)), 100_000)}
+
+    return made_once("large partitions", write)
+
+
+@pytest.fixture
+def large_cluster(cluster_on, large_tables: Tables) -> Cluster:
+    cluster = cluster_on("embedded")
+    cluster.add_table("t", large_tables["t"].path)
+    return cluster
 
 
 @pytest.fixture
@@ -39,8 +54,8 @@ def cluster(cluster_on, tables: Tables) -> Cluster:
 @pytest.mark.parametrize(
     "sql",
     [
-        """SELECT service, count(*) AS parcels FROM (SELECT id, min(service) AS service, count(*) AS n FROM t GROUP BY 1)
-           WHERE n < 9 GROUP BY 1""",
+        """SELECT service, count(*) AS parcels
+           FROM (SELECT id, min(service) AS service, count(*) AS n FROM t GROUP BY 1) WHERE n < 9 GROUP BY 1""",
         "SELECT n, count(*) AS parcels FROM (SELECT id, count(depot) AS n FROM t GROUP BY 1) GROUP BY 1",
         "SELECT a.step, count(*) AS pairs FROM t a JOIN t b USING (id) WHERE a.charge < b.charge GROUP BY 1",
     ],
@@ -56,12 +71,12 @@ def test_a_refresh_that_merges_nothing_is_that_of_the_whole_state(cluster: Clust
 
     for seed in range(3):
         merged, unmerged = (rows_by_coverage(seed, receipt) for receipt in (True, False))
-        assert len(merged) > 2 and len(unmerged) > 2
+        assert min(len(merged), len(unmerged)) > 2
         for coverage, rows in unmerged.items():
             before = [it for at, it in merged.items() if at <= coverage][-1:]
             after = [it for at, it in merged.items() if at >= coverage][:1]
-            # Between two cuts of the other job, the answer is that of either. After its last, it has all the same groups.
-            assert rows in before + after or not after and all(row in rows for row in before[0]), (seed, coverage)
+            # Between two cuts of the other job, the answer is that of either. After its last, a group may appear.
+            assert rows in before + after or (not after and all(row in rows for row in before[0])), (seed, coverage)
 
 
 @pytest.mark.parametrize(
@@ -73,17 +88,23 @@ def test_a_refresh_that_merges_nothing_is_that_of_the_whole_state(cluster: Clust
         "min(charge) OVER w + max(depot) OVER () AS x",
     ],
 )
-def test_totals_of_few_partitions_are_joined_and_not_shuffled(cluster: Cluster, tables: Tables, calls: str) -> None:
+def test_totals_of_few_partitions_are_joined_and_not_shuffled(
+    large_cluster: Cluster, large_tables: Tables, calls: str
+) -> None:
     rows = f"SELECT depot, charge, {calls} FROM t WINDOW w AS (PARTITION BY depot)"
     sql = f"SELECT depot, count(x) AS known, count_if(charge > x) AS above, max(x) AS most FROM ({rows}) GROUP BY 1"
-    assert "Window" not in cluster.run("explain", sql, small_rows=SMALL_ROWS)
-    assert_promises_kept(cluster.api.run(sql, small_rows=SMALL_ROWS, blocking=True), sql, Oracle(tables, threads=2))
+    assert "Window" not in large_cluster.run("explain", sql)
+    assert_promises_kept(large_cluster.api.run(sql, receipt=True), sql, Oracle(large_tables, threads=2))
 
 
-@pytest.mark.parametrize("window", ["PARTITION BY id * 3 + step", "PARTITION BY step ORDER BY id"])
-def test_many_partitions_and_running_totals_stay_windows(cluster: Cluster, window: str) -> None:
-    sql = f"SELECT max(x) FROM (SELECT sum(charge) OVER ({window}) AS x FROM t)"
-    assert "Window" in cluster.run("explain", sql, small_rows=SMALL_ROWS)
+@pytest.mark.parametrize(
+    ("window", "condition"), [("PARTITION BY id", "true"), ("PARTITION BY step ORDER BY id", "true"), ("", "depot = 7")]
+)
+def test_many_partitions_running_totals_and_few_rows_keep_their_window(
+    large_cluster: Cluster, window: str, condition: str
+) -> None:
+    sql = f"SELECT max(x) FROM (SELECT sum(charge) OVER ({window}) AS x FROM t WHERE {condition})"
+    assert "Window" in large_cluster.run("explain", sql)
 
 
 def test_a_selective_self_join_shuffles_only_the_rows_that_match(cluster: Cluster, tables: Tables) -> None:

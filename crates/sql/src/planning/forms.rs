@@ -61,10 +61,10 @@ fn has_key_list(query: &Query, options: &Options) -> Result<bool> {
 
 fn plan_of(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let query = rewritten(query.clone(), &request.options)?;
-    if !window_totals::pays(&query, &request.options)? || may_run_within_keys(&query, tables)? {
+    if !window_totals::pays(&query)? || may_run_within_keys(&query, tables)? {
         return laid_out(request, &query, tables);
     }
-    let mut plan = laid_out(request, &window_totals::as_joins(query, &request.options)?, tables)?;
+    let mut plan = laid_out(request, &window_totals::as_joins(query)?, tables)?;
     plan.planner.joins_window_totals = true;
     Ok(plan)
 }
@@ -100,7 +100,7 @@ pub(crate) fn restore(query: Query, plan: &Plan) -> Result<(Query, PhysicalPlan)
     let (mut query, choices) =
         (rewritten(form.flatten().map_or(query, |form| form.query), &plan.options)?, Choices::stored_in(plan));
     if plan.planner.joins_window_totals {
-        query = window_totals::as_joins(query, &plan.options)?;
+        query = window_totals::as_joins(query)?;
     }
     // Only this form can do without stages for its long lists.
     if choices.has_long_lists && !choices.has_stages {

@@ -3,7 +3,7 @@
 //! A window shuffles every row, and gives each partition to one thread. The join reads the table twice, and moves only totals.
 //!
 //! Invariant: the rewritten query has the same rows, but that its sums of floats are exact. Only [`pays`] reads data, and the
-//! stored plan records what it said.
+//! stored plan records what it said. The `small_rows` option has no say, so that it changes no bit of an answer.
 
 use std::sync::Arc;
 
@@ -28,22 +28,22 @@ use crate::planning::sample::within_work_limit;
 const TOTALS_MAX: u64 = 1 << 16;
 
 /// Whether the query has such windows over large tables, and a planning sample shows that each has many rows in few partitions.
-pub(crate) fn pays(query: &Query, options: &Options) -> Result<bool> {
+pub(crate) fn pays(query: &Query) -> Result<bool> {
     let mut all_totals = Vec::new();
     query.plan.apply_with_subqueries(|node| {
-        all_totals.extend(totals_of(node, options));
+        all_totals.extend(totals_of(node));
         Ok(TreeNodeRecursion::Continue)
     })?;
     let are_few = |totals: &Aggregate| {
-        let rows_min = SizeLimits::of(options).rows_in_a_window(totals.input.schema());
+        let rows_min = SizeLimits::of(&Options::default()).rows_in_a_window(totals.input.schema());
         // A block that cannot be read, or a key that fails, is left for the job to report.
         matches!(rows_and_most_groups(totals), Ok(Some((rows, ..=TOTALS_MAX))) if rows > rows_min)
     };
     Ok(!all_totals.is_empty() && within_work_limit(|| Ok(all_totals.iter().all(are_few)))? == Some(true))
 }
 
-pub(crate) fn as_joins(query: Query, options: &Options) -> Result<Query> {
-    let plan = query.plan.transform_down_with_subqueries(|node| match (totals_of(&node, options), node) {
+pub(crate) fn as_joins(query: Query) -> Result<Query> {
+    let plan = query.plan.transform_down_with_subqueries(|node| match (totals_of(&node), node) {
         (Some(totals), LogicalPlan::Window(window)) => Ok(Transformed::yes(joined(window, totals)?)),
         (_, other) => Ok(Transformed::no(other)),
     });
@@ -51,14 +51,14 @@ pub(crate) fn as_joins(query: Query, options: &Options) -> Result<Query> {
 }
 
 /// The aggregate that has a row for each partition of `node`, if that is a window whose calls all total the same partitions.
-fn totals_of(node: &LogicalPlan, options: &Options) -> Option<Aggregate> {
+fn totals_of(node: &LogicalPlan) -> Option<Aggregate> {
     let LogicalPlan::Window(window) = node else { return None };
     // A window below this one changes no row. If a call reads its values, the aggregate cannot be built.
     let mut input = &window.input;
     while let LogicalPlan::Window(below) = &**input {
         input = &below.input;
     }
-    let is_large = |rows| rows > SizeLimits::of(options).rows_in_stages();
+    let is_large = |rows| rows > SizeLimits::of(&Options::default()).rows_in_stages();
     if has_subquery(node) || !is_repeatable(input) || !scans_in(input).iter().any(|it| is_large(it.table_rows())) {
         return None;
     }
