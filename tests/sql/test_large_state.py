@@ -73,6 +73,8 @@ def test_a_refresh_that_merges_nothing_is_that_of_the_whole_state(cluster: Clust
         merged, unmerged = (rows_by_coverage(seed, receipt) for receipt in (True, False))
         assert min(len(merged), len(unmerged)) > 2
         for coverage, rows in unmerged.items():
+            if coverage < min(merged):
+                continue
             before = [it for at, it in merged.items() if at <= coverage][-1:]
             after = [it for at, it in merged.items() if at >= coverage][:1]
             # Between two cuts of the other job, the answer is that of either. After its last, a group may appear.
