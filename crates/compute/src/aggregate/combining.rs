@@ -2,7 +2,7 @@
 
 use std::slice::from_ref;
 
-use arrow::array::{ArrayData, ArrayRef, AsArray, Capacities, MutableArrayData, RecordBatch, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, Capacities, MutableArrayData, RecordBatch, make_array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Int64Type};
 
