@@ -25,7 +25,8 @@ def assert_agrees(cluster: Cluster, oracle: Oracle, sql: str) -> None:
 @pytest.mark.parametrize("frame", ["", "ROWS 700 PRECEDING", "RANGE BETWEEN 900 PRECEDING AND 5 FOLLOWING"])
 def test_percentiles_over_long_frames(cluster, load, tmp_path, frame):
     rows = """SELECT i AS id, i + i // 2500 * 800 AS minute, i % 2 AS side,
-        if(i % 9 = 0 OR i BETWEEN 3000 AND 4600, NULL, (i * 7919 % 503 + i // 10)::DOUBLE) AS ms FROM range(7000) t(i)"""
+        if(i % 9 = 0 OR i BETWEEN 3000 AND 4600, NULL, (i * 7919 % 503 + i // 10)::DOUBLE) AS ms
+        FROM range(7000) t(i)"""
     oracle = load(written(tmp_path, t=rows))
     for call in ["median(ms)", "quantile_cont(ms, 0.9)", "median(DISTINCT ms)", "quantile_cont(ms, 0.0)"]:
         sql = f"SELECT id, round({call} OVER (PARTITION BY side ORDER BY minute {frame}), 6) AS x FROM t"

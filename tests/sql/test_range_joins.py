@@ -28,7 +28,8 @@ def tables(tmp_path_factory) -> Tables:
             FROM (SELECT i, if(i % 41 = 0, NULL, i * 7919 % 4000) AS at_ FROM range(5000) t(i))""",
         "spans": f"""SELECT i AS span, i % 4 AS zone, {columns("low", "_low")}, {columns("high", "_high")}
             FROM (SELECT i, if(i % 149 = 0, NULL, i * 104729 % 3000) AS low,
-                if(i % 307 = 0, NULL, i * 104729 % 3000 + if(i % 200 = 1, 900, i % 7 - 1)) AS high FROM range(1000) t(i))""",
+                if(i % 307 = 0, NULL, i * 104729 % 3000 + if(i % 200 = 1, 900, i % 7 - 1)) AS high
+                FROM range(1000) t(i))""",
     }
     for name, select in selects.items():
         duckdb.sql(f"COPY ({select}) TO '{folder / name}.parquet' (ROW_GROUP_SIZE 2048)")

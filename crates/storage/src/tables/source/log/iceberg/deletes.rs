@@ -1,7 +1,7 @@
 //! Finds the delete files that apply to each data file, by the rules of Iceberg's scan planning, and the rows that they
 //! delete.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use arrow::array::AsArray;
 use arrow::compute::cast;
@@ -22,8 +22,10 @@ const DELETED_ROW_ID: i32 = 2_147_483_545;
 pub(super) struct DeleteFiles {
     files: Files,
     pub data: Vec<Entry>,
+    /// In the order of their commits.
     deletes: Vec<Entry>,
-    /// Positions in `deletes`.
+    digests: Vec<u128>,
+    /// Positions in `deletes`, in order.
     by_scope: HashMap<Scope, Vec<usize>>,
 }
 
@@ -35,36 +37,67 @@ enum Scope {
     Table,
 }
 
+/// The delete files that apply to one data file. They are not listed, since in a table of upserts those are all the later ones.
+pub(super) struct Applying<'a> {
+    deletes: &'a [Entry],
+    data: &'a Entry,
+    /// For each of its scopes, the delete files that are not older than it, in order.
+    near: Vec<&'a [usize]>,
+    has_vector: bool,
+}
+
+impl Applying<'_> {
+    pub fn all(&self) -> impl Iterator<Item = usize> {
+        self.near().filter(|&delete| self.applies(delete))
+    }
+
+    pub fn contains(&self, delete: usize) -> bool {
+        self.near.iter().any(|near| near.binary_search(&delete).is_ok()) && self.applies(delete)
+    }
+
+    fn near(&self) -> impl Iterator<Item = usize> {
+        self.near.iter().copied().flatten().copied()
+    }
+
+    /// Whether one of those that are near applies.
+    fn applies(&self, delete: usize) -> bool {
+        let delete = &self.deletes[delete];
+        match delete.content {
+            // A commit may delete a key and insert it again.
+            DataContentType::EqualityDeletes => {
+                delete.sequence > self.data.sequence && may_share_keys(delete, self.data)
+            }
+            // A vector has all the positions that were deleted before it.
+            _ => delete.vector.is_some() || !self.has_vector,
+        }
+    }
+}
+
 impl DeleteFiles {
-    pub fn new(files: Files, data: Vec<Entry>, deletes: Vec<Entry>) -> DeleteFiles {
+    pub fn new(files: Files, data: Vec<Entry>, mut deletes: Vec<Entry>) -> DeleteFiles {
+        deletes.sort_by_key(|delete| delete.sequence);
         let mut by_scope = HashMap::<_, Vec<_>>::new();
         for (place, delete) in deletes.iter().enumerate() {
             let partition = || delete.partition.clone().map_or(Scope::Table, Scope::Partition);
             by_scope.entry(delete.referenced_uri.clone().map_or_else(partition, Scope::File)).or_default().push(place);
         }
-        DeleteFiles { files, data, deletes, by_scope }
+        let digests = deletes.iter().map(|delete| digest(&(&delete.uri, delete.vector))).collect();
+        DeleteFiles { files, data, deletes, digests, by_scope }
     }
 
     /// A digest of the delete files that apply to a data file, in any order. Zero if none does.
     pub fn origin_of(&self, data: &Entry) -> u128 {
-        let applying = self.applying_to(data).into_iter().map(|delete| &self.deletes[delete]);
-        applying.map(|delete| digest(&(&delete.uri, delete.vector))).fold(0, u128::wrapping_add)
+        self.applying_to(data).all().map(|delete| self.digests[delete]).fold(0, u128::wrapping_add)
     }
 
-    fn applying_to(&self, data: &Entry) -> BTreeSet<usize> {
+    fn applying_to<'a>(&'a self, data: &'a Entry) -> Applying<'a> {
         let partition = data.partition.clone().map(Scope::Partition);
         let scopes = [Scope::File(data.uri.clone()), Scope::Table].into_iter().chain(partition);
-        let near = Vec::from_iter(scopes.filter_map(|scope| self.by_scope.get(&scope)).flatten().copied());
-        let is_its_vector = |delete: &Entry| delete.vector.is_some() && delete.sequence >= data.sequence;
-        let has_vector = near.iter().any(|&delete| is_its_vector(&self.deletes[delete]));
-        let applies = |delete: &Entry| match delete.content {
-            // A commit may delete a key and insert it again.
-            DataContentType::EqualityDeletes => delete.sequence > data.sequence && may_share_keys(delete, data),
-            // A vector has all the positions that were deleted before it.
-            _ if has_vector => is_its_vector(delete),
-            _ => delete.sequence >= data.sequence,
-        };
-        near.into_iter().filter(|&delete| applies(&self.deletes[delete])).collect()
+        let not_earlier =
+            |near: &'a Vec<usize>| &near[near.partition_point(|&it| self.deletes[it].sequence < data.sequence)..];
+        let near = Vec::from_iter(scopes.filter_map(|scope| self.by_scope.get(&scope)).map(not_earlier));
+        let has_vector = near.iter().copied().flatten().any(|&delete| self.deletes[delete].vector.is_some());
+        Applying { deletes: &self.deletes, data, near, has_vector }
     }
 
     /// The rows that a deletion vector or a file of position deletes names, by their data file.
@@ -96,18 +129,23 @@ impl DeleteFiles {
 
 impl Deletes for DeleteFiles {
     fn rows_of(&self, files: &[usize]) -> Result<Vec<RoaringBitmap>, Failure> {
-        let mut needed = BTreeSet::new();
-        files.iter().for_each(|&file| needed.extend(self.applying_to(&self.data[file])));
-        let needed = needed.into_iter().map(|place| (place, &self.deletes[place]));
+        let mut is_needed = vec![false; self.deletes.len()];
+        for applying in files.iter().map(|&file| self.applying_to(&self.data[file])) {
+            applying.near().for_each(|delete| is_needed[delete] = is_needed[delete] || applying.applies(delete));
+        }
+        let needed = self.deletes.iter().enumerate().filter(|&(place, _)| is_needed[place]);
         let (by_key, by_position): (Vec<_>, Vec<_>) =
             needed.partition(|(_, delete)| delete.content == DataContentType::EqualityDeletes);
         let keys = DeletedKeys::read(&self.files, &by_key)?;
         let positions = in_parallel(&by_position, |&(place, delete)| Ok((place, self.positions_in(delete)?)))?;
-        let positions = HashMap::<_, _>::from_iter(positions);
+        let mut by_file = HashMap::<_, Vec<_>>::new();
+        for (delete, positions) in positions {
+            positions.into_iter().for_each(|(uri, rows)| by_file.entry(uri).or_default().push((delete, rows)));
+        }
         in_parallel(files, |&file| {
             let (data, applying) = (&self.data[file], self.applying_to(&self.data[file]));
-            let named = applying.iter().filter_map(|delete| positions.get(delete)?.get(&data.uri));
-            let named = named.fold(RoaringBitmap::new(), |all, rows| all | rows);
+            let named = by_file.get(&data.uri).into_iter().flatten().filter(|(delete, _)| applying.contains(*delete));
+            let named = named.fold(RoaringBitmap::new(), |all, (_, rows)| all | rows);
             keys.iter().try_fold(named, |all, keys| Ok(all | keys.rows_in(&self.files, data, &applying)?))
         })
     }

@@ -10,6 +10,7 @@ use firstlight_model::Failure;
 use iceberg::spec::{NestedField, NestedFieldRef};
 use roaring::RoaringBitmap;
 
+use super::deletes::Applying;
 use super::manifests::{Entry, Files};
 use crate::tables::inspection::in_parallel;
 use crate::tables::source::log::{deletion_vector, refusal};
@@ -55,11 +56,12 @@ impl DeletedKeys {
     }
 
     /// The rows of a data file that have a key of any of the delete files that are `applying` to it.
-    pub fn rows_in(&self, files: &Files, data: &Entry, applying: &BTreeSet<usize>) -> Result<RoaringBitmap, Failure> {
+    pub fn rows_in(&self, files: &Files, data: &Entry, applying: &Applying) -> Result<RoaringBitmap, Failure> {
         let (mut rows, mut first_row) = (Vec::new(), 0);
+        // The latest delete of a key is the likeliest to apply.
         let is_deleted =
-            |key: &[u8]| self.deletes_by_key.get(key).into_iter().flatten().any(|it| applying.contains(it));
-        if !self.deletes.is_disjoint(applying) {
+            |key: &[u8]| self.deletes_by_key.get(key).into_iter().flatten().rev().any(|&it| applying.contains(it));
+        if applying.all().any(|delete| self.deletes.contains(&delete)) {
             read_keys(files, data, &self.fields, |keys| {
                 rows.extend((first_row..).zip(&keys).filter(|(_, key)| is_deleted(key.data())).map(|(row, _)| row));
                 first_row += keys.num_rows();
