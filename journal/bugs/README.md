@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 77 | 3 |
-| Wrong answers | 323 | 23 |
-| Crashes and hangs | 77 | 17 |
+| Lost data | 78 | 2 |
+| Wrong answers | 332 | 14 |
+| Crashes and hangs | 78 | 16 |
 | Security | 30 | 3 |
-| Other broken promises | 187 | 61 |
-| **All** | 694 | 107 |
+| Other broken promises | 187 | 62 |
+| **All** | 705 | 97 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
