@@ -5,9 +5,9 @@
 | Lost data | 78 | 2 |
 | Wrong answers | 332 | 14 |
 | Crashes and hangs | 78 | 16 |
-| Security | 30 | 3 |
+| Security | 30 | 4 |
 | Other broken promises | 187 | 62 |
-| **All** | 705 | 97 |
+| **All** | 705 | 98 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -561,6 +561,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page's CSV file hands formulas to a spreadsheet, and does not say that it lacks rows](clients-page-csv-misleads.md) | fixed | new |
 | [Signing out of the page leaves other tabs signed in](clients-sign-out-leaves-tabs.md) | fixed | new |
 | [An analyst can make a node restart by cancelling one `regexp_replace` of a long value](security-cancelled-regex-restarts-a-node.md) | fixed | new, in `6bb287f8` |
+| [An analyst can make a node restart by cancelling one `regexp_instr` of a long value](security-cancelled-regexp-instr-restarts-a-node.md) | **open** | new, in `3d0ee349` |
 | [On the PostgreSQL port, a revoked token starts jobs, and a change after a no-break space passes for a query](security-change-passes-for-a-query.md) | fixed | new, in `6bb287f8` |
 | [A job's command can change a table's files or the shared store](security-commands-write-tables.md) | fixed | new |
 | [One analyst's many small jobs fill etcd](security-ended-jobs-fill-etcd.md) | fixed | security 13, by reading |

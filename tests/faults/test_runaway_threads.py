@@ -25,6 +25,10 @@ pytestmark = pytest.mark.measured
 
 # A list of nulls takes no memory, but copying one takes eight bytes for each.
 UNFORESEEN = "SELECT max(cardinality(array_repeat(array_repeat(NULL, 3000000 + id), 60))) FROM scans WHERE id = 1"
+# Each of three million matches reads to the end of the text, with no check between them.
+UNSTOPPABLE = (
+    "SELECT max(regexp_instr(repeat('a', CASE WHEN id = 7 THEN 3000000 ELSE 1 END), '.*b|a', 1, 2999999)) FROM scans"
+)
 
 
 def restarts(cluster: Guarded) -> int:
@@ -57,18 +61,16 @@ def assert_serves_again(cluster: Guarded) -> None:
 
 
 def test_a_node_gets_back_a_thread_that_ignores_its_cancel(tmp_path):
-    """Each of three million matches reads to the end of the text. Another user's job outlives the restart."""
-    text = "repeat('a', CASE WHEN id = 7 THEN 3000000 ELSE 1 END)"
-    sql = f"SELECT max(length(regexp_replace({text}, '.*b|a', '', 'g'))) FROM scans"
+    """Another user's job outlives the restart."""
     with guarded(tmp_path, threads=1) as cluster:
         cluster.add_scans()
         ana, bob = cluster.user("ana"), cluster.user("bob")
-        job = ana.submit(sql, blocking=True)
+        job = ana.submit(UNSTOPPABLE, blocking=True)
         time.sleep(2)
         bystander = bob.submit("SELECT sum(id) AS n FROM scans")
         ana.cancel(job)
         assert_serves_again(cluster)
-        assert ending(ana, sql) == "refused"
+        assert ending(ana, UNSTOPPABLE) == "refused"
         assert list(bob.watch(bystander))[-1]["rows"] == [{"n": sum(range(20_000))}]
 
 
@@ -169,11 +171,9 @@ def test_a_runaway_query_bars_its_functions_only_for_its_user_however_they_are_s
 
 def test_three_runaway_queries_bar_all_costly_functions_but_no_plain_query(tmp_path):
     """Others may share the token. All three are accepted first, and each becomes a runaway when it is cancelled."""
-    text = "repeat('a', CASE WHEN id = 7 THEN 3000000 ELSE 1 END)"
-    sql = f"SELECT max(length(regexp_replace({text}, '.*b|a', '', 'g'))) FROM scans"
     with guarded(tmp_path, threads=4) as cluster:
         cluster.add_scans()
-        jobs = [cluster.api.submit(f"{sql} WHERE id < {limit}", blocking=True) for limit in (10, 11, 12)]
+        jobs = [cluster.api.submit(f"{UNSTOPPABLE} WHERE id < {limit}", blocking=True) for limit in (10, 11, 12)]
         while jobs:
             assert happens(lambda: busy_threads(cluster.nodes[0].pid) >= len(jobs), 90), "a job does not run"
             job, starts = jobs.pop(), started(cluster)

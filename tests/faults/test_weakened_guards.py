@@ -12,6 +12,7 @@ import pytest
 
 from support.api import RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.files import folder_of
@@ -48,13 +49,22 @@ def test_a_killed_member_of_a_pipeline_never_shortens_an_answer(tmp_path, trigge
     assert_right(in_a_thread(run), [{"key": "5", "value": ""}], triggered)
 
 
-@pytest.mark.parametrize("length", [3000, 3_000_000], ids=["control", "long-value"])
-def test_a_cancelled_regular_expression_restarts_no_node(tmp_path, length):
+REPLACE = "length(regexp_replace({}, '.*b|a', '', 'g'))"
+NTH_MATCH = "regexp_instr({}, '.*b|a', 1, 2999999)"
+RESTARTS = known_bug("security-cancelled-regexp-instr-restarts-a-node", match="True = happens")
+
+
+@pytest.mark.parametrize(
+    ("call", "length"),
+    [(REPLACE, 3000), (REPLACE, 3_000_000), pytest.param(NTH_MATCH, 3_000_000, marks=RESTARTS)],
+    ids=["control", "long-value", "nth-match"],
+)
+def test_a_cancelled_regular_expression_restarts_no_node(tmp_path, call, length):
     text = f"repeat('a', CASE WHEN id = 7 THEN {length} ELSE 1 END)"
     with guarded(tmp_path, threads=1) as cluster:
         cluster.add_scans()
         ana = cluster.user("ana")
-        job = ana.submit(f"SELECT max(length(regexp_replace({text}, '.*b|a', '', 'g'))) FROM scans", blocking=True)
+        job = ana.submit(f"SELECT max({call.format(text)}) FROM scans", blocking=True)
         time.sleep(2)
         if ana.json("GET", f"/v1/jobs/{job}")["state"] == "running":
             ana.cancel(job)
