@@ -1,5 +1,9 @@
 # Admitting jobs by their work, and not four at a time
 
+**Taken back.** [On 400 machines](832-the-day-on-400-machines.md) a build with these changes had 4 to 13 times the hedges, exact answers about twice as late, and a gap of 52 s
+between refreshes, against 9. That run does not tell the changes apart, so all of them were reverted: `8f9f436f`, `79853f7c`, `592de6fc`, `6b494bf1`, `255761e1`, `09242bcd`
+and `b498f242`. Four jobs finish at once, as before. The model's last table, below, had warned of it, and we chose to trust its gain in throughput over its gaps.
+
 **The problem.** On 400 machines a median of 11 jobs waited for one of four turns while the machines were half idle. A scan needs 0.04 s of
 each machine and holds its turn for over a second, which goes to messages and stragglers.
 
@@ -19,7 +23,7 @@ measured length, a queue of 150 µs messages at each core, and analysts who watc
 | Every job with small state | 6 | 23.4 | 0.87 | 14.7 | none is queued | 1.6 M |
 
 **Having no turns was our wrong guess.** Every wide job costs every node a plan, refreshes and keepalives, so an overload finishes almost nothing.
-We admit 1 s of work, of which no job counts for over a quarter. Long jobs therefore go four at a time, as before.
+We admitted 1 s of work, of which no job counts for over a quarter. Long jobs therefore went four at a time, as before.
 
 ## Each change by itself
 
@@ -58,6 +62,6 @@ took the longest gap in 12 seeds of `load 16 1` from 11.3 s to 9.8. Asking those
 With those nodes only 2.8 times slower, the chosen 1 s gave 44 exact answers against 21 before, with a median of 4.9 s against 11.1, a p99 of 0.44 s against 0.35, and a
 longest gap of 8.7 s against 7.7. But 0.5 s of work then had a gap of 23 s, so the slowest nodes are not the whole cause.
 We infer, without having traced it, that a node which coordinates several wide jobs falls behind with their messages. The model has no `stretch`, and finds no node starved, so it lacks the real remedies.
-Restarting the wait for a confirmation while others keep coming did not help (483 verdicts). That rule is still in `peers.rs`; commit `0d6d59c4` takes it back.
+Restarting the wait for a confirmation while others keep coming did not help (483 verdicts).
 
 Most verdicts with no fault are hedges, which take no work away: 2,687 in that run, and all 343 in rushes on 36 processes. Admitting more jobs makes more of them.

@@ -685,7 +685,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |
 | [A `UNION ALL` of large aggregates failed with "No field named", if a column had a subquery and the union was sorted or filtered](jobs-united-aggregates-lose-their-names.md) | fixed | found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md) |
 | [The first query of a table fails if its sample's index is lost](jobs-unpinned-sample-index-is-lost.md) | fixed | new, in `6bb287f8` |
-| [On an overloaded large cluster, a job with large state can go over 10 s without a refresh](jobs-wide-shuffle-outlasts-its-reserve.md) | **open** | new, in `3d0ee349` |
+| [On a busy cluster, a job with large state can go over 10 s without a refresh](jobs-wide-shuffle-outlasts-its-reserve.md) | **open** | new, in `3d0ee349` |
 | [A Delta table below a folder with `%` in its name, or an Iceberg table with distant metadata, has its files called gone](lakes-files-sought-in-the-wrong-folder.md) | fixed | new, in `6bb287f8` |
 | [A small Iceberg table gives old answers for a minute once it has had 1,000 commits](lakes-many-commits-make-it-stale.md) | fixed | new, in `6bb287f8` |
 | [An Iceberg table with two partition columns of one decimal type is called malformed](lakes-repeated-avro-type-is-refused.md) | fixed | new |

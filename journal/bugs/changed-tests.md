@@ -246,7 +246,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - Two tests in `tests/streams/test_first_windows.py`, and `tests/api/test_web.py::test_windows_are_shown_with_the_warnings_of_a_joined_table`, took the `min` of amounts that are text, which [is now refused](tables-amounts-are-ordered-as-text.md). They cast it, and demand the same warnings. For that reason too, the test of [a member that turns into text](tables-member-turns-into-text.md) selects the member, not its `max`. The test of a lake's struct gives `newest_metadata`. Second reader, by reading: as strict.
 - `tests/api/test_retry_after.py::test_the_page_pauses_as_asked_and_then_runs_the_query` missed its banner once, since any other reply clears it. It lets the page's first polls end, holds the later ones, and demands the same. Second reader, by reading: as strict.
 - `tests/api/test_views.py::test_a_refused_statement_says_why_and_changes_nothing` demanded that `EXPLAIN ANALYZE` of a query be refused, and it [now runs](../820-a-profile-for-every-job.md). It demands the refusal of `EXPLAIN ANALYZE DROP VIEW a`, and that the view stays. Second reader, by reading: as strict.
-- `crates/protocol/src/scheduling/waitlist.rs`, all three tests: their eight jobs needed 0 to 7 s, and now need 1 to 8, since a job with no work left [no longer takes a turn](../810-admitting-by-work.md). What they assert is unchanged. Second reader, by reading: as strict.
 - `tests/support/test_bench.py::test_the_full_load_runs_on_a_cluster_whose_oracle_is_split` called commands of the benchmark that [are gone](../831-a-benchmark-of-the-day.md). It now uses `bench day`, on ids with no locality, and reads the same demands from its table: two lookups that end, heavy jobs that end (now all of them), a gained file, and right windows. Its `--day-seed` is one that draws two lookups, which an option used to fix. Second reader, by reading: as strict.
 - `tests/streams/test_across_windows.py::test_each_function_sees_the_windows_that_its_order_names` demanded that `lag(id) OVER (PARTITION BY code ORDER BY ts)` forgets the last window, which [was the bug](windows-total-by-event-time-sees-one-window.md). It demands the same values with `window_start` in the `PARTITION BY`, and the test before it demands a refusal of the old form. Second reader, by reading: as strict.
 - `crates/sim/tests/scale.rs::an_estimate_from_a_sample_costs_the_same_on_any_cluster` is now `…takes_the_same_nodes_and_writes_on_any_cluster`: it demanded a first cut of 4 chunks on 1,000 nodes, and 8 nodes for 64 chunks. [Cells](../800-cells.md) change both by design. It still demands exact cuts, nodes and writes, allows 4 nodes where it allowed 8, and demands that 400 and 1,000 nodes cost the same. Second reader, by reading: as strict.

@@ -27,12 +27,14 @@ const OPENING_MEMORY_PARTS: u64 = 8;
 /// Large output is merged, sent and merged again, so it costs about this many times its mapping.
 const LARGE_OUTPUT_COST: u32 = 4;
 
-/// A client that stops at a usable estimate cancels within this time. Widening, pausing and resuming each cost a message to
-/// every node. So a wide job pauses or resumes only once its place has said so for this long, and on a busy cluster a job
-/// waits this long before it widens,
-const LINGER: Duration = Duration::from_millis(300);
+/// Most clients stop at a usable estimate. So on a busy cluster, a job waits this long before it asks for a turn,
+const LINGER: Duration = Duration::from_secs(1);
 /// if that would bring in at least this many more nodes.
 const LINGER_FROM_NODES: usize = 32;
+
+/// A wide job that has begun pauses or resumes only once its place has said so for this long. Each change is a message to
+/// every node, and many jobs that overtake it are cancelled a moment later.
+const TURN_SETTLES_AFTER: Duration = Duration::from_millis(300);
 
 /// A job that has mapped nothing for this much of its turn is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
@@ -88,11 +90,6 @@ impl Admission {
     /// What the job's ticket should say, if it should have one.
     pub(super) fn need(&self) -> Option<Need> {
         self.need
-    }
-
-    /// Whether the job has small state, and needs less than a period for the rest of its scan.
-    pub(super) fn ends_before_a_refresh(&self) -> bool {
-        self.need.is_some_and(|need| need.state_bytes == 0 && need.work_left < self.spec.every)
     }
 
     pub(super) fn on_cluster_memory(&mut self, state_bytes: u64) {
@@ -192,7 +189,7 @@ impl Admission {
         });
         // Pausing a job that has read everything would only keep its memory from being freed.
         let phase = if self.place? == 0 || state.commit.complete { Phase::Finishing } else { Phase::Queued };
-        if phase != state.phase && has_begun && peers.is_wide() && now - self.agreed_at < LINGER {
+        if phase != state.phase && has_begun && peers.is_wide() && now - self.agreed_at < TURN_SETTLES_AFTER {
             return Some(state.phase);
         }
         self.agreed_at = now;

@@ -2,7 +2,7 @@
 //!
 //! A narrow job tells all its nodes, whose confirmations soon show one that no longer hears. In a wide job that would be
 //! hundreds of messages for a revision that concerns a few nodes. So there, a node that reduces nothing is told only when
-//! its own part has changed, and now and then to show that the job is alive. That its part is done is no news to it.
+//! its own part has changed, and now and then to show that the job is alive.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use firstlight_model::NodeId;
 
 use super::action::CoordinatorAction;
 use crate::health::peers::Peers;
-use crate::{Assignment, JobState, Report, Time};
+use crate::{Assignment, JobState, Time};
 
 /// A node is sent the latest revision after this long without any. A second later, it would ask the metadata store.
 const KEEPALIVE: Duration = Duration::from_secs(3);
@@ -52,10 +52,11 @@ impl Announcer {
             let assignment = Assignment::new(state, to, &shuffle_holders, peers.health());
             // What has been sent may have been lost, but its confirmation is given the usual time.
             if let Some(sent) = self.0.get_mut(&to).filter(|it| is_recent(it) && !peers.is_confirmation_late(now, to))
-                && !has_news(&assignment, &sent.assignment, peers.report(to))
+                && assignment.commit.is_none()
+                && (Assignment { revision: assignment.revision, seq: assignment.seq, ..sent.assignment.clone() })
+                    == assignment
             {
                 sent.passed_over = state.revision;
-                peers.on_passed_over(to, !assignment.map_tasks.is_empty());
                 continue;
             }
             if is_wide || self.0.contains_key(&to) {
@@ -66,19 +67,4 @@ impl Announcer {
             actions.push(CoordinatorAction::Assign { to, assignment, with_plan: peers.report(to).is_none() });
         }
     }
-}
-
-/// Whether a node that was last `sent` another assignment, and gave this `report`, needs the `latest` one.
-fn has_news(latest: &Assignment, sent: &Assignment, report: Option<&Report>) -> bool {
-    let mut known = Assignment { revision: latest.revision, seq: latest.seq, ..sent.clone() };
-    // A commit lets the node free its parcels, which matters only if they are large.
-    let is_done = |report: &Report| {
-        let has_mapped_all = report.revision >= sent.revision && report.map_tasks.iter().all(|task| task.unmapped == 0);
-        has_mapped_all && !report.has_large_output && !report.lacks_room
-    };
-    if latest.map_tasks.is_empty() && report.is_some_and(is_done) {
-        known.map_tasks.clear();
-        known.has_many_senders = latest.has_many_senders;
-    }
-    latest.commit.is_some() || known != *latest
 }

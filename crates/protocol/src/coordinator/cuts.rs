@@ -246,8 +246,6 @@ impl CutAdvancer {
             Some((_, asked)) => asked.is_disjoint(&awaited) || self.has_timed_out(now),
             None if is_due => true,
             None if ramp_up.is_in_sample() => false,
-            // Past a sample one more round improves little, and an answer from large state costs much.
-            None if has_large_output && self.spec.scan.has_sample() => false,
             None if state.usable => awaited.is_empty() && !has_large_output && !self.spec.blocking,
             None => awaited.is_empty() || few_are_awaited && self.has_timed_out(now),
         };
@@ -342,9 +340,8 @@ impl CutAdvancer {
         let mut asked = self.waiting.asked.take().map(|(_, asked)| asked).unwrap_or_default();
         let mut tasks: Vec<&MapTask> = state.unspeculated().filter(|task| awaited.contains(&task.id)).collect();
         let unsent = |task: &MapTask| peers.map_task_report(task).map_or(0, |report| report.unsent);
-        // Those that were asked before and did not offer go last. But large parcels share the reducers' time, so each further
-        // sender would only delay those that are on their way. Urging brings in others if the wait goes on.
-        tasks.sort_by_cached_key(|task| (asked.contains(&task.id) != has_large_output, Reverse(unsent(task))));
+        // Those that were asked before and did not offer go last.
+        tasks.sort_by_cached_key(|task| (asked.contains(&task.id), Reverse(unsent(task))));
         let senders = if has_large_output { tasks.len().div_ceil(LARGE_OUTPUT_SENDS_ONE_IN) } else { tasks.len() };
         tasks.truncate(senders.min(SENDERS_MAX));
         asked.extend(tasks.iter().map(|task| task.id));

@@ -82,8 +82,7 @@ pub(super) fn withdraw_for_new_nodes(
 }
 
 /// Gives out the chunks before `end` that are neither committed nor in an unspeculated map task. Those that lie past a
-/// horizon in the sample go only to nodes that are in the job already, and only if it `maps_ahead`. A scan that `is_brief` gives
-/// a node one task for its lanes and its blocks, so that it sends once.
+/// horizon in the sample go only to nodes that are in the job already, and only if it `maps_ahead`.
 pub(super) fn assign_unassigned(
     spec: &JobSpec,
     end: &Cut,
@@ -91,7 +90,6 @@ pub(super) fn assign_unassigned(
     peers: &Peers,
     trusted: &[NodeId],
     maps_ahead: bool,
-    is_brief: bool,
 ) {
     let state = writer.state();
     // By the invariant, counting is enough to tell whether anything is left out.
@@ -130,18 +128,11 @@ pub(super) fn assign_unassigned(
             }
         }
     }
+    add(spec, writer, sample_tasks.into_iter().map(|((_, node), spans)| (node, spans.into())).collect(), 0);
 
-    let mut own_tasks = Vec::new();
     if horizon.is_none() || limit > spec.scan.sample_len() && trusted.iter().all(|node| in_job.contains(node)) {
-        own_tasks = place_own_blocks(spec, end, &assigned, writer, trusted);
+        assign_own_blocks(spec, end, &assigned, writer, trusted);
     }
-    if is_brief && horizon.is_none() {
-        for (node, blocks) in own_tasks.drain(..) {
-            sample_tasks.entry((None, node)).or_default().extend(blocks.spans());
-        }
-    }
-    let sample_tasks = sample_tasks.into_iter().map(|((_, node), spans)| (node, spans.into()));
-    add(spec, writer, sample_tasks.chain(own_tasks).collect(), 0);
 }
 
 fn mean_chunk_time(peers: &Peers) -> Duration {
@@ -149,22 +140,17 @@ fn mean_chunk_time(peers: &Peers) -> Duration {
     peers.reports().map(|(_, report)| report.chunk_time).sum::<Duration>().div_f64(chunks.max(1) as f64)
 }
 
-fn place_own_blocks(
-    spec: &JobSpec,
-    end: &Cut,
-    assigned: &Label,
-    writer: &mut StateWriter,
-    trusted: &[NodeId],
-) -> Vec<(NodeId, Label)> {
+fn assign_own_blocks(spec: &JobSpec, end: &Cut, assigned: &Label, writer: &mut StateWriter, trusted: &[NodeId]) {
     // A stream may have gained partitions since its job was planned.
     let maps = if spec.continuous.is_some() { end.prefixes().len() as u32 } else { spec.scan.own_maps() };
     let state = writer.edit_deferred();
     let unassigned = end.label().intersection(&whole_maps(maps)).minus(&state.commit.cut.label()).minus(assigned);
-    match (&spec.continuous, std::mem::replace(&mut state.is_table_placed, true)) {
+    let by_node = match (&spec.continuous, std::mem::replace(&mut state.is_table_placed, true)) {
         (Some(continuous), _) => assign_to_sequencers(&unassigned, maps, trusted, continuous.stream),
         (None, false) => assign_first(&unassigned, &spec.scan, trusted),
         (None, true) => assign_again(&unassigned, &spec.scan, trusted),
-    }
+    };
+    add(spec, writer, by_node, 0);
 }
 
 /// Adds map tasks that advance the cut. `attempt` counts the stragglers that had these chunks before.

@@ -474,8 +474,7 @@ impl Coordinator {
         // Give out whatever now has no task.
         // On a large cluster the next levels belong on more nodes, and sending them early would delay this round's parcels.
         let maps_ahead = !self.cuts.awaits_levels(now, writer.state(), peers, &self.ramp_up);
-        let is_brief = self.admission.ends_before_a_refresh() && peers.is_in_large_cluster();
-        map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted, maps_ahead, is_brief);
+        map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted, maps_ahead);
         self.recomputes.poll(now, spec, writer, peers, recovery, &trusted);
         if self.ramp_up.opens_on_large_cluster(writer.state(), peers) {
             self.lane_races.poll(now, spec, writer, peers, &trusted, &self.ramp_up);

@@ -50,15 +50,10 @@ impl MapRate {
         } else {
             (self.progressed_at, self.stuck) = (now, Duration::ZERO);
         }
-        let had_work = |last: &Report| !last.is_at_horizon && last.map_tasks.iter().any(|task| task.unmapped > 0);
-        let (time, chunks) = match last {
-            // A brief scan's first report may be its only one.
-            None if report.chunks_mapped > 0 && !report.is_at_horizon => (report.map_time, report.chunks_mapped),
-            Some(last) if had_work(last) => (elapsed, report.chunks_mapped.saturating_sub(last.chunks_mapped)),
-            _ => return,
-        };
-        self.busy += time;
-        self.chunks += chunks as f64;
+        let had_work = |last: &&Report| !last.is_at_horizon && last.map_tasks.iter().any(|task| task.unmapped > 0);
+        let Some(last) = last.filter(had_work) else { return };
+        self.busy += elapsed;
+        self.chunks += report.chunks_mapped.saturating_sub(last.chunks_mapped) as f64;
         if self.chunks > RECENT_CHUNKS {
             // Scaling both down keeps the rate, and lets older chunks decay.
             self.busy = self.busy.mul_f64(RECENT_CHUNKS / self.chunks);

@@ -28,9 +28,6 @@ const REFRESH_ALLOWANCE: Duration = Duration::from_secs(4);
 /// A queued job whose refresh has had this much is still merging what it mapped in its turn. It goes on among the finishing jobs.
 const QUEUED_REFRESH_MAX: Duration = Duration::from_millis(500);
 
-/// A finishing job that costs the node less than this may go ahead of its turn.
-const BRIEF_COST_MAX: Duration = Duration::from_secs(1);
-
 /// How much a job's next answer may use of the node, beyond the job's own class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
@@ -63,7 +60,7 @@ pub struct Demand {
     pub has_estimate: bool,
     /// The number of the job's latest cut.
     pub cut: u64,
-    /// The thread time that the job's opening, or else the rest of its scan, should still take here.
+    /// The thread time that the job's opening should still take here.
     pub forecast: Duration,
     /// How many nodes the job is on. An opening is ranked by what it costs all of them.
     pub width: u32,
@@ -168,7 +165,7 @@ impl<E> JobEntry<E> {
         }
     }
 
-    /// The time that the job has had, and that it is forecast to take.
+    /// The time that the job has had, and that its opening should still take.
     pub(super) fn cost(&self) -> Duration {
         self.service + self.demand.forecast / self.threads
     }
@@ -178,12 +175,6 @@ impl<E> JobEntry<E> {
         let width = self.demand.width.min(if self.tasks.has_answers() { ANSWERING_WIDTH_MAX } else { u32::MAX });
         let doublings = (1 + self.cost().as_micros() * u128::from(width) / COST_GRAIN.as_micros()).ilog2();
         doublings + FIRST_ESTIMATE_RANKS * u32::from(self.demand.has_estimate)
-    }
-
-    /// The job's rank among the brief finishing jobs, if it is one.
-    pub(super) fn rank_if_brief(&self) -> Option<u32> {
-        let is_brief = self.cost() < BRIEF_COST_MAX && !self.demand.is_large && !self.demand.is_queued;
-        is_brief.then(|| (1 + self.cost().as_micros() / COST_GRAIN.as_micros()).ilog2())
     }
 
     /// The job's virtual time, if that is kept in `class`.

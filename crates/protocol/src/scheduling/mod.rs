@@ -1,18 +1,17 @@
 //! Which work goes first: the whole policy, for the node and the simulator alike.
 //!
 //! A job *opens* until its estimate is usable, or to its end if it is short. Opening goes first on every node. The rest of
-//! its scan is *finishing*. A job is *queued* only while others hold the memory, or give the nodes a second of work.
+//! its scan is *finishing*, which only a few jobs in the cluster do at once. The others are *queued*.
 //!
 //! | Module | Scope | Decides |
 //! | --- | --- | --- |
 //! | `coordinator::admission` | a job | its [`Phase`], and its forecast of cost |
 //! | `places`, `waitlist` | the cluster | which jobs finish now, and when a submit is refused |
-//! | `classes`, `entry`, `seniority`, `advances`, `tasks`, `run_queue` | a node | what the next free thread runs |
+//! | `classes`, `entry`, `seniority`, `tasks`, `run_queue` | a node | what the next free thread runs |
 //! | `pressure` | a node | whether it is overloaded |
 //!
 //! Invariant: all of this affects only speed. `docs/operations.md` states the policy for operators.
 
-mod advances;
 mod classes;
 mod entry;
 mod places;

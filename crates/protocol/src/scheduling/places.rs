@@ -1,7 +1,7 @@
 //! The order of the jobs that want to finish. It depends on nothing but their tickets, so every node derives it alike.
 //!
 //! The jobs with the least work left go first (SRPT), and a user's job counts the work of that user's shorter ones too,
-//! as in fair queueing. The oldest job, or one whose memory that waits for, goes before them all, so none starves.
+//! as in fair queueing. One more place is kept for the oldest job, or for one whose memory that waits for, so none starves.
 //! A job that is overtaken pauses, and keeps its state.
 
 use std::collections::BTreeMap;
@@ -10,13 +10,8 @@ use std::time::Duration;
 use firstlight_model::JobId;
 use serde::{Deserialize, Serialize};
 
-/// A job waits only behind this much of the whole cluster's time, so only while the nodes have plenty to do. More would
-/// finish no sooner, and each wide job costs every node messages and refreshes.
-const BACKLOG: Duration = Duration::from_secs(1);
-
-/// No job counts for more of the backlog than this, or nodes would idle while it waits for a straggler or a store. One with
-/// large state always counts in full, since most of its cost comes after its chunks.
-const JOB_BACKLOG_MAX: Duration = Duration::from_millis(250);
+/// How many jobs finish at once. With fewer, nodes would idle while one job waits for a straggler or a store.
+const FINISHING_MAX: usize = 4;
 
 /// A job may go ahead although its state does not fit, if it is this many times shorter than all that hold the memory.
 /// Their state then spills for a while, which costs less than its waiting for them.
@@ -50,17 +45,6 @@ pub struct Need {
     pub is_unwatched: bool,
 }
 
-impl Need {
-    /// How much of [`BACKLOG`] the job takes while it finishes.
-    fn backlog(&self) -> Duration {
-        match self.state_bytes {
-            _ if self.is_stalled => Duration::ZERO,
-            0 => self.work_left.min(JOB_BACKLOG_MAX),
-            _ => JOB_BACKLOG_MAX,
-        }
-    }
-}
-
 /// Each job's place: 0 if it may finish now, 1 if it is next, and so on. The cluster has `memory_bytes` for jobs' state.
 pub(super) fn places<'a>(
     tickets: impl Iterator<Item = (&'a JobId, &'a Ticket)>,
@@ -74,7 +58,7 @@ pub(super) fn places<'a>(
     let (first_release, first_holder) = holders.map(|(job, it)| (it.need.work_left, *job)).min().unzip();
     let [oldest_watched, oldest_unwatched] = [false, true].map(|it| oldest(&order, it).map(|at| order[at].0));
 
-    let (mut backlog, mut waiting) = (Duration::ZERO, 0);
+    let (mut finishing, mut waiting) = (0, 0);
     let place = |&(job, Ticket { need, .. }): &(JobId, &Ticket)| {
         // A job that does not fit still claims its memory, or smaller ones could keep it out for ever.
         let new_bytes = if need.has_begun { 0 } else { claim(need) };
@@ -82,8 +66,8 @@ pub(super) fn places<'a>(
         let fits = new_bytes == 0
             || claimed_bytes <= memory_bytes
             || need.work_left < first_release.unwrap_or_default() / SPILLS_OTHERS_IF_SHORTER_BY;
-        if need.is_stalled || fits && (backlog < BACKLOG || oldest_unwatched == Some(job)) {
-            backlog += need.backlog();
+        if need.is_stalled || fits && (finishing < FINISHING_MAX || oldest_unwatched == Some(job)) {
+            finishing += usize::from(!need.is_stalled);
             return (job, 0);
         }
         waiting += 1;
@@ -142,14 +126,6 @@ pub(super) mod tests {
     #[test]
     fn the_oldest_job_and_the_three_shortest_finish() {
         assert_eq!(places_of(&[9000, 50, 40, 30, 20, 10].map(|it| ("ann", needing(it)))), [0, 2, 1, 0, 0, 0]);
-    }
-
-    #[test]
-    fn brief_jobs_wait_only_behind_a_second_of_work() {
-        let brief = ("ann", Need { work_left: Duration::from_millis(40), ..Need::default() });
-        assert_eq!(places_of(&[brief; 27]), [[0; 25].as_slice(), &[1, 2]].concat());
-        let long = ["a", "b", "c", "d"].map(|user| (user, needing(100)));
-        assert_eq!(places_of(&[long.as_slice(), &[brief; 5]].concat()), [0; 9]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! All the work that waits for one node's compute threads.
 //!
 //! [`Class`] decides between kinds of work. Openings go to the cheapest, but for a share to the oldest, and among refreshes the earliest
-//! deadline. In the other classes jobs take equal turns, which a brief finishing job may take in advance. The queue's only clock is the time that it has been charged, so
+//! deadline. In the other classes jobs take equal turns. The queue's only clock is the time that it has been charged, so
 //! it stands still on an idle node.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use firstlight_model::JobId;
 
-use super::advances::Advances;
 use super::classes::{Class, Floors, OpeningBurst, RefreshDebt};
 use super::entry::{Demand, FIRST_ESTIMATE_RANKS, JobEntry, SortKey};
 use super::pressure::{CROWD, OPENINGS_CAUGHT_UP, Pressure};
@@ -57,7 +56,6 @@ pub struct RunQueue<E> {
     burst: OpeningBurst,
     refresh_debt: RefreshDebt,
     seniority: Seniority,
-    advances: Advances,
     users: BTreeMap<String, usize>,
     /// When each user's half of the node will have paid for their openings, as in a leaky bucket.
     paid_at: Vec<Duration>,
@@ -80,7 +78,6 @@ impl<E> RunQueue<E> {
             burst: OpeningBurst::default(),
             refresh_debt: RefreshDebt::default(),
             seniority: Seniority::default(),
-            advances: Advances::default(),
             users: BTreeMap::new(),
             paid_at: Vec::new(),
             now: Duration::ZERO,
@@ -231,8 +228,6 @@ impl<E> RunQueue<E> {
         if class == Class::Opening {
             self.paid_at[user] = (self.paid_at[user].max(self.now - time) + 2 * time).min(self.now + 4 * USER_BURST);
             self.seniority.charge(job, time);
-        } else if class == Class::Finishing {
-            self.advances.charge(job, time);
         }
         let jobs = self.batch_jobs().take(CROWD).count();
         self.pressure.charge(time, jobs, class == Class::Opening, is_queued && class.is_for_answers());
@@ -337,15 +332,6 @@ impl<E> RunQueue<E> {
 
     fn next_of(&mut self, class: Class) -> Option<WorkItem<E>> {
         let first = self.jobs_in(class).next()?.0;
-        if class == Class::Finishing {
-            let rank =
-                |&(key, job, _): &(SortKey, JobId, _)| Some((self.jobs[&job].rank_if_brief()?, key.arrival, job));
-            let briefest = self.waiting[class as usize].iter().filter_map(rank).min();
-            if let Some(job) = self.advances.grant(briefest.map(|(.., job)| job)) {
-                // The class's virtual time stays, so that the job pays this back if it turns out to be long.
-                return self.start_item(job, class, true);
-            }
-        }
         if let Some(job) = if class == Class::Opening { self.owed_old_opening() } else { Some(first) } {
             return self.dispatch(job, class);
         }
@@ -363,10 +349,6 @@ impl<E> RunQueue<E> {
         if let Some(turn) = self.jobs.get(&job)?.turn_in(class) {
             self.turns[class as usize] = turn;
         }
-        self.start_item(job, class, with_stages)
-    }
-
-    fn start_item(&mut self, job: JobId, class: Class, with_stages: bool) -> Option<WorkItem<E>> {
         self.update(job, |entry| {
             entry.running_items += 1;
             WorkItem::Job { job, class, task: entry.take_task(class, with_stages) }

@@ -263,14 +263,6 @@ fn finishing_jobs_share_time_equally_and_one_that_was_idle_has_saved_up_nothing(
     assert_eq!(shares_costing(&mut queue, 20_000, |job| [CHUNK, 10 * CHUNK][job]), [50, 50]);
 }
 
-#[test]
-fn brief_finishing_jobs_go_one_after_another_and_leave_a_quarter_to_equal_turns() {
-    let finishing = |ms| ("ann", Demand { forecast: Duration::from_millis(ms), ..mapping(Finishing) });
-    let mut queue = busy_with(&[finishing(60_000), finishing(400), finishing(400)]);
-    let shares = shares(&mut queue, 400);
-    assert!(matches!(shares, [10..=15, 74..=78, 10..=15]), "{shares:?}");
-}
-
 fn next_task(item: Option<WorkItem<&'static str>>) -> Option<&'static str> {
     item.map(|item| match item {
         WorkItem::Quick(task) => task,

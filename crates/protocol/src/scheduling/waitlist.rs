@@ -188,7 +188,7 @@ mod tests {
     }
 
     fn ticket(user: &str, number: u32) -> Option<Ticket> {
-        Some(Ticket { user: user.to_owned(), submitted: number.into(), need: needing(1 + u64::from(number)) })
+        Some(Ticket { user: user.to_owned(), submitted: number.into(), need: needing(number.into()) })
     }
 
     impl Nodes {

@@ -62,7 +62,6 @@ impl<D: Clone> Worker<D> {
             cut: assignment.seq,
             forecast: match assignment.phase {
                 Phase::Opening { goal } => self.mapper.time_to_reach(assignment.horizon.unwrap_or(goal)),
-                Phase::Finishing if class == Class::Finishing => self.mapper.time_to_reach(spec.scan.len()),
                 Phase::Queued | Phase::Finishing => Duration::ZERO,
             },
             width: assignment.width,

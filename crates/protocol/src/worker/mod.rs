@@ -70,8 +70,8 @@ pub struct Worker<D> {
 impl<D: Clone> Worker<D> {
     /// A worker that has just received its first assignment, on a node with so many compute `threads`.
     pub fn new(me: NodeId, threads: u32, spec: Arc<JobSpec>, assignment: Assignment) -> Self {
-        // The mapper of a wide job may soon have an offer, which confirms its assignment as well.
-        let may_wait = assignment.width as usize > NARROW_NODES_MAX;
+        // The mapper of a wide opening will soon have an offer, which confirms its assignment as well.
+        let may_wait = assignment.horizon.is_some() && assignment.width as usize > NARROW_NODES_MAX;
         let mut worker = Worker {
             me,
             assignment,

@@ -132,8 +132,6 @@ impl Cluster {
             self.detector.on_heard(node, Some(Vitals { slowdown: 1, jobs, ..Vitals::default() }));
         }
         let watched = Watchlist { nodes: self.members.iter().copied().collect(), ..Watchlist::default() };
-        // The virtual machines were busy enough for a job to linger before it widened.
-        let jobs = if self.load.is_virtual && self.jobs.len() > 1 { 2 } else { 1 };
-        self.detector.on_tick(self.now, &self.members, &watched, 1, jobs);
+        self.detector.on_tick(self.now, &self.members, &watched, 1, 1);
     }
 }
