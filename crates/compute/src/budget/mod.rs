@@ -70,8 +70,13 @@ struct Shared {
     spill: OnceLock<Spill>,
 }
 
-/// Frees this many bytes of the heap by spilling runs and evicting caches, if they hold so much.
-type Spill = Box<dyn Fn(u64) + Send + Sync>;
+/// Frees this many bytes of the heap by spilling runs and evicting caches, if they hold so much. It also spills
+/// this fraction of the runs' memory, as a margin.
+type Spill = Box<dyn Fn(u64, f64) + Send + Sync>;
+
+/// The margins that are tried in turn, since other threads allocate during a spill. The first is none, because the
+/// task that finds the shortage may be a small query's, which waits for all that it spills.
+const SPILL_MARGINS: [f64; 3] = [0.0, 1.0 / 16.0, 1.0 / 4.0];
 
 /// One query's working memory on one node. Clones are the same account.
 #[derive(Clone)]
@@ -111,8 +116,8 @@ impl Budget {
         Budget(Arc::new(Shared { limit_bytes, reserved_bytes, accounts, spill }))
     }
 
-    /// Has the budget call `spill` with the bytes that it lacks, before it fails a query.
-    pub fn spill_with(&self, spill: impl Fn(u64) + Send + Sync + 'static) {
+    /// Has the budget call `spill` with the bytes that it lacks and a margin, before it fails a query.
+    pub fn spill_with(&self, spill: impl Fn(u64, f64) + Send + Sync + 'static) {
         self.0.spill.get_or_init(|| Box::new(spill));
     }
 
@@ -154,9 +159,11 @@ impl Budget {
     fn relieve_shortage(&self, caller: &Arc<Charges>) -> Option<Failure> {
         let Shared { limit_bytes, accounts, spill, .. } = &*self.0;
         if let Some(spill) = spill.get() {
-            // Spilling waits for the disk, so the lock is not held meanwhile.
-            let (lacking_bytes, _) = self.shortage(&accounts.lock())?;
-            spill(lacking_bytes);
+            for margin in SPILL_MARGINS {
+                // Spilling waits for the disk, so the lock is not held meanwhile.
+                let (lacking_bytes, _) = self.shortage(&accounts.lock())?;
+                spill(lacking_bytes, margin);
+            }
         }
         // The lock is held throughout, so that two threads do not each fail a query for the same excess.
         let accounts = accounts.lock();

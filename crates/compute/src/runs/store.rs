@@ -88,15 +88,15 @@ impl RunStore {
         self.0.evicted_runs.load(Relaxed)
     }
 
-    /// A function that spills so many bytes, to make room for queries' working memory. It spills nothing if all the
-    /// pages in memory would not be enough, and does not keep the store open.
-    pub fn spiller(&self) -> impl Fn(u64) + Send + Sync + use<> {
+    /// A function that spills so many bytes, and a fraction of the store's memory as a margin, to make room for queries'
+    /// working memory. It spills nothing if all the pages in memory would not be enough, and does not keep the store open.
+    pub fn spiller(&self) -> impl Fn(u64, f64) + Send + Sync + use<> {
         let store = Arc::downgrade(&self.0);
-        move |bytes| {
+        move |bytes, margin| {
             let Some(store) = store.upgrade().map(RunStore) else { return };
             let Some(left_bytes) = store.0.counters.total().memory_bytes.checked_sub(bytes) else { return };
-            // Other threads allocate meanwhile. If the disk has no room, the query fails for want of memory.
-            _ = store.spill_down_to(left_bytes.saturating_sub(store.0.budget.held_bytes / 4));
+            // If the disk has no room, the query fails for want of memory.
+            _ = store.spill_down_to(left_bytes.saturating_sub((store.0.budget.held_bytes as f64 * margin) as u64));
         }
     }
 

@@ -168,12 +168,12 @@ impl Node {
         let catalog =
             Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache, quota));
         let (spill_runs, caches, limit_bytes) = (run_store.spiller(), Arc::downgrade(&catalog), budget.limit_bytes());
-        budget.spill_with(move |lacking_bytes| {
+        budget.spill_with(move |lacking_bytes, margin| {
             // What is only reserved is not in the heap yet, so the cache would not shrink for it by itself.
             if let Some(catalog) = caches.upgrade().filter(|_| lacking_bytes < limit_bytes) {
                 catalog.decoded().resize_for(limit_bytes + lacking_bytes);
             }
-            spill_runs(lacking_bytes);
+            spill_runs(lacking_bytes, margin);
         });
         retry_step(&meta, || Box::pin(lineage::inherit(&settings, &store_root, &store, &catalog))).await?;
         Box::pin(catalog.load_indexes()).await;

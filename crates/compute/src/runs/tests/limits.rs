@@ -55,7 +55,7 @@ fn pieces_that_share_their_parent_are_charged_for_it_until_the_last_is_spilled()
     assert_eq!(run.read(HashRange::ALL).next().unwrap().unwrap().hashes().as_ptr(), first_hash);
     assert!((pinned..pinned + 16 * KIB).contains(&held()));
 
-    run_store.spiller()(KIB);
+    run_store.spiller()(KIB, 0.25);
     assert_eq!(held(), 0);
     assert!(collect(run.read(HashRange::ALL)).unwrap() == rows);
 }
