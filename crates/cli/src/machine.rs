@@ -71,6 +71,15 @@ pub fn is_frozen(pid: u32) -> bool {
     })
 }
 
+/// Whether every thread of a process has ended. Its first thread may be a zombie while others still hold its sockets.
+pub fn has_ended(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
+    threads <= 1
+        && inspect_process(pid).is_ok_and(|system| {
+            system.process(Pid::from_u32(pid)).is_none_or(|process| process.status() == ProcessStatus::Zombie)
+        })
+}
+
 /// Sends a signal to a process, if it is still there.
 pub fn signal(pid: u32, signal: sysinfo::Signal) -> Result<()> {
     inspect_process(pid)?.process(Pid::from_u32(pid)).and_then(|process| process.kill_with(signal));

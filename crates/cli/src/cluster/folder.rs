@@ -123,7 +123,7 @@ impl ClusterFolder {
     /// Ends those of these nodes that are alive, and waits until they are gone. Returns how many there were.
     pub fn end(&self, ids: &[String]) -> Result<usize> {
         let alive = || ids.iter().filter_map(|id| self.live_pid(id)).collect::<Vec<_>>();
-        let count = alive().len();
+        let pids = alive();
         // Use SIGINT, because on SIGTERM the nodes would hand their work to each other. SIGCONT wakes a frozen node so
         // that it can act on the signal.
         for signals in [&[Signal::Interrupt, Signal::Continue][..], &[Signal::Kill]] {
@@ -132,13 +132,14 @@ impl ClusterFolder {
             }
             let began = Instant::now();
             while began.elapsed() < GRACE {
-                if alive().is_empty() {
-                    return Ok(count);
+                // A process gives up its lock a moment before the last of its threads and sockets.
+                if alive().is_empty() && pids.iter().all(|&pid| machine::has_ended(pid)) {
+                    return Ok(pids.len());
                 }
                 std::thread::sleep(POLL);
             }
         }
-        bail!("could not end the nodes with pids {:?}. Do they belong to another user?", alive())
+        bail!("could not end the nodes with pids {pids:?}. Do they belong to another user?")
     }
 
     /// The path and the last lines of a node's log, for error messages.
