@@ -334,3 +334,27 @@ files that have since moved, and targets such as `make bench-faults`, which is n
 [Clocks that cannot keep a record out of its window](685-clocks-that-cannot-lose-a-record.md), and [whose key it is, and for how long](686-whose-key-and-for-how-long.md), are about ingest.
 
 [What the root fixes cost](720-what-the-root-fixes-cost.md) repeats the comparison with `6bb287f8`.
+
+## Growing the system, after `3d0ee349`
+
+- [Two attempts that did not land, and what they measured](790-attempts-that-did-not-land.md)
+- [Faults of the page](791-faults-of-the-page.md)
+- [Cells](800-cells.md)
+- [Fewer trips to etcd, and refusing many users](801-trips-and-refusals.md)
+- [Admitting jobs by their work, and not four at a time](810-admitting-by-work.md)
+- [A profile for every job](820-a-profile-for-every-job.md)
+- [A table of ended jobs](821-a-table-of-ended-jobs.md)
+- [Where the time went on 400 machines, before this round](830-where-the-time-went-before.md)
+- [A benchmark of the day](831-a-benchmark-of-the-day.md)
+- [The day on 400 machines, before and after this round](832-the-day-on-400-machines.md)
+- [An exact answer has all that came before its submit](840-current-exact-answers.md)
+- [Only the owner knows whether files are a compaction](841-only-the-owner-knows-a-compaction.md)
+- [Writing blocks to HDFS](842-writing-blocks-to-hdfs.md)
+- [A verdict needs a bound](850-a-verdict-needs-a-bound.md)
+- [What a continuous query cannot follow](851-what-a-continuous-query-cannot-follow.md)
+- [Estimates only where they are marked](852-estimates-only-where-they-are-marked.md)
+- [Refreshes that merge nothing](860-refreshes-that-merge-nothing.md)
+- [Three cliffs of the planner](861-three-cliffs-of-the-planner.md)
+- [Scans that read less](870-scans-that-read-less.md)
+- [Packing after the first read](871-packing-after-the-first-read.md)
+- [Cliffs](872-cliffs.md)
