@@ -358,3 +358,4 @@ files that have since moved, and targets such as `make bench-faults`, which is n
 - [Scans that read less](870-scans-that-read-less.md)
 - [Packing after the first read](871-packing-after-the-first-read.md)
 - [Cliffs](872-cliffs.md)
+- [Where the new features meet](960-where-the-new-features-meet.md)
