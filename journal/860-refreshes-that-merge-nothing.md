@@ -49,3 +49,7 @@ A probe logged each stretch of over 0.1 s between two yield points, under `test_
 took about 0.2 s. The first guess was the page's digest and its copying into a run. With those in steps the stretch remained: it lay about the
 concatenation of the merged pieces, which faults in the memory of twelve million groups. That now yields after each piece, though the probe was not run again. No single stretch came near
 the test's limit of 1 s, so a failure takes several, or a stall of the disk as well.
+
+The test then failed once more, with a wait of 1.34 s. `perf` over the three longest waits of two runs, 0.55 to 0.68 s, showed **spilling, not merging**: in two of them the small query's own planning had
+found the node short of memory, and spilled what was lacking plus a quarter of all runs. The margin is now tried as none, a sixteenth and then a quarter. Its effect on the wait has not been measured by itself.
+A spill still has no yield point.
