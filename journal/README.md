@@ -359,3 +359,4 @@ files that have since moved, and targets such as `make bench-faults`, which is n
 - [Packing after the first read](871-packing-after-the-first-read.md)
 - [Cliffs](872-cliffs.md)
 - [Where the new features meet](960-where-the-new-features-meet.md)
+- [Work that is only in the history](792-work-that-is-only-in-the-history.md)
