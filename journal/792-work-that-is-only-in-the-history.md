@@ -24,3 +24,4 @@ Whoever takes them must keep those records readable.
 | --- | --- |
 | `0bbefb63` | 31 minutes. Two tests failed, since they relied on a bug that had been fixed ([changed tests](bugs/changed-tests.md)). |
 | `1228c410` | Stopped after 20 minutes, with two failures, both mended in the product: `cluster down` returned before a node's last thread had ended, and [a small query waited for a spill](860-refreshes-that-merge-nothing.md). |
+| `966a8248` | **Passed**, in 32 minutes, of which 6 went to compiling: 6,245 tests of the binary, and 82 expected failures. The goal of 25 is missed; the computing lane takes 18, and the measured one 8 after it. |

@@ -87,3 +87,5 @@ Both cases have passed once since. A node that sends nothing in that time still 
 `test_a_large_distinct_count_gives_up_its_thread` failed in one of seven runs on crowded cores, beside tests that spill: a wait took 1.03 s of the node's processor time, where 1 is allowed. It failed once more, at 1.14 s, while a compiler shared its cores.
 Of 2,142 other waits the longest took 0.51. The node computes on two threads while a query waits for its commits, so half a second's stall of the disk would fail the test.
 Beside a large synced write, two runs' three longest waits took 0.29 to 0.53, and five of those six were mostly in writes of the job's state. None reached the limit, so the failure's cause is not shown, and the test is unchanged.
+
+A request for [a large table's check](../840-current-exact-answers.md) has no deadline (`check_requests.rs`). By reading, a checker that hangs, and yet stays a member that is not leaving, would hold up that table's exact answers. No run has shown it.
