@@ -245,14 +245,15 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`, and the two tests of a lost index in `tests/api/test_stored_answers.py`, need an index to stay lost. For the same reason, they also touch or remove the table's files, and demand the same. Second reader, by reading: as strict, since only the setup changed.
 - Two tests in `tests/streams/test_first_windows.py`, and `tests/api/test_web.py::test_windows_are_shown_with_the_warnings_of_a_joined_table`, took the `min` of amounts that are text, which [is now refused](tables-amounts-are-ordered-as-text.md). They cast it, and demand the same warnings. For that reason too, the test of [a member that turns into text](tables-member-turns-into-text.md) selects the member, not its `max`. The test of a lake's struct gives `newest_metadata`. Second reader, by reading: as strict.
 - `tests/api/test_retry_after.py::test_the_page_pauses_as_asked_and_then_runs_the_query` missed its banner once, since any other reply clears it. It lets the page's first polls end, holds the later ones, and demands the same. Second reader, by reading: as strict.
-- `tests/api/test_views.py::test_a_refused_statement_says_why_and_changes_nothing` demanded that `EXPLAIN ANALYZE` of a query be refused, and it [now runs](../820-a-profile-for-every-job.md). It demands the refusal of `EXPLAIN ANALYZE DROP VIEW a`, and that the view stays.
-- `crates/protocol/src/scheduling/waitlist.rs`, all three tests: their eight jobs needed 0 to 7 s, and now need 1 to 8, since a job with no work left [no longer takes a turn](../810-admitting-by-work.md). What they assert is unchanged.
-- `tests/support/test_bench.py::test_the_full_load_runs_on_a_cluster_whose_oracle_is_split` called commands of the benchmark that [are gone](../831-a-benchmark-of-the-day.md). It now uses `bench day`, on ids with no locality, and reads the same demands from its table: two lookups that end, heavy jobs that end (now all of them), a gained file, and right windows. Its `--day-seed` is one that draws two lookups, which an option used to fix.
-- `tests/streams/test_across_windows.py::test_each_function_sees_the_windows_that_its_order_names` demanded that `lag(id) OVER (PARTITION BY code ORDER BY ts)` forgets the last window, which [was the bug](windows-total-by-event-time-sees-one-window.md). It demands the same values with `window_start` in the `PARTITION BY`, and the test before it demands a refusal of the old form. Second reader: not yet.
-- `crates/sim/tests/scale.rs::an_estimate_from_a_sample_costs_the_same_on_any_cluster` is now `…takes_the_same_nodes_and_writes_on_any_cluster`: it demanded a first cut of 4 chunks on 1,000 nodes, and 8 nodes for 64 chunks. [Cells](../800-cells.md) change both by design. It still demands exact cuts, nodes and writes, allows 4 nodes where it allowed 8, and demands that 400 and 1,000 nodes cost the same. Second reader: not yet read.
-- `crates/protocol/src/coordinator/lanes.rs` (three tests of widths): they pinned one lane of a low level for each node, and now pin four, as exactly. Second reader: not yet read.
-- `tests/external/test_hdfs_changes.py`, the case `one_of_many`: it accepted an old answer that named its time. It now demands the new rows at once, with no `table wait`.
-- The tests of compactions (`tests/support/compacting.py`, `test_changing_folders.py`, `test_unsettled_folders.py`, `test_unrecognised_compactions.py`, `tests/api/test_following.py`, `tests/faults/test_living_table.py`): their tables are added with `--overlaps compaction`, since the default now refuses. No assertion, workload or limit changed. `test_overlapping_files.py` tests the default. `test_an_append_beside_an_expiry_loses_no_row` demands the refusal, and then the same count with `--overlaps append`.
-- `tests/sql/test_unsettled_folders.py::test_a_partition_is_read_while_the_files_of_another_keep_expiring`: its failure is given as text. pytest abridges any other value, which could cut out the words that mark the known bug.
-- `tests/faults/test_awkward_starts.py::test_a_drop_is_copied_as_soon_as_the_store_takes_it`: it demanded that a drop be confirmed while the store is away, which is [the bug](saved-drop-is-confirmed-without-its-copy.md). Now only the copy after the drop fails. It demands the same repeat and the same inheritance, and also that the first copy failed.
-- `tests/sql/test_csv_footers.py::test_a_total_that_is_no_sum_has_a_warning_until_the_option_confirms_it`: its case of subtotals demanded an answer, which was [inflated](tables-totals-above-the-last-line-count.md). Its grand total is now no sum, and a new test demands that the old file is refused.
+- `tests/api/test_views.py::test_a_refused_statement_says_why_and_changes_nothing` demanded that `EXPLAIN ANALYZE` of a query be refused, and it [now runs](../820-a-profile-for-every-job.md). It demands the refusal of `EXPLAIN ANALYZE DROP VIEW a`, and that the view stays. Second reader, by reading: as strict.
+- `crates/protocol/src/scheduling/waitlist.rs`, all three tests: their eight jobs needed 0 to 7 s, and now need 1 to 8, since a job with no work left [no longer takes a turn](../810-admitting-by-work.md). What they assert is unchanged. Second reader, by reading: as strict.
+- `tests/support/test_bench.py::test_the_full_load_runs_on_a_cluster_whose_oracle_is_split` called commands of the benchmark that [are gone](../831-a-benchmark-of-the-day.md). It now uses `bench day`, on ids with no locality, and reads the same demands from its table: two lookups that end, heavy jobs that end (now all of them), a gained file, and right windows. Its `--day-seed` is one that draws two lookups, which an option used to fix. Second reader, by reading: as strict.
+- `tests/streams/test_across_windows.py::test_each_function_sees_the_windows_that_its_order_names` demanded that `lag(id) OVER (PARTITION BY code ORDER BY ts)` forgets the last window, which [was the bug](windows-total-by-event-time-sees-one-window.md). It demands the same values with `window_start` in the `PARTITION BY`, and the test before it demands a refusal of the old form. Second reader, by reading: as strict.
+- `crates/sim/tests/scale.rs::an_estimate_from_a_sample_costs_the_same_on_any_cluster` is now `…takes_the_same_nodes_and_writes_on_any_cluster`: it demanded a first cut of 4 chunks on 1,000 nodes, and 8 nodes for 64 chunks. [Cells](../800-cells.md) change both by design. It still demands exact cuts, nodes and writes, allows 4 nodes where it allowed 8, and demands that 400 and 1,000 nodes cost the same. Second reader, by reading: as strict.
+- `crates/protocol/src/coordinator/lanes.rs` (three tests of widths): they pinned one lane of a low level for each node, and now pin four, as exactly. Second reader, by reading: as strict.
+- `tests/external/test_hdfs_changes.py`, the case `one_of_many`: it accepted an old answer that named its time. It now demands the new rows at once, with no `table wait`. Second reader, by reading: as strict.
+- The tests of compactions (`tests/support/compacting.py`, `test_changing_folders.py`, `test_unsettled_folders.py`, `test_unrecognised_compactions.py`, `tests/api/test_following.py`, `tests/faults/test_living_table.py`): their tables are added with `--overlaps compaction`, since the default now refuses. No assertion, workload or limit changed. `test_overlapping_files.py` tests the default. `test_an_append_beside_an_expiry_loses_no_row` demands the refusal, and then the same count with `--overlaps append`. Second reader, by reading: as strict.
+- `tests/sql/test_unsettled_folders.py::test_a_partition_is_read_while_the_files_of_another_keep_expiring`: its failure is given as text. pytest abridges any other value, which could cut out the words that mark the known bug. Second reader, by reading: as strict.
+- `tests/faults/test_awkward_starts.py::test_a_drop_is_copied_as_soon_as_the_store_takes_it`: it demanded that a drop be confirmed while the store is away, which is [the bug](saved-drop-is-confirmed-without-its-copy.md). Now only the copy after the drop fails. It demands the same repeat and the same inheritance, and also that the first copy failed. Second reader, by reading: as strict.
+- `tests/sql/test_csv_footers.py::test_a_total_that_is_no_sum_has_a_warning_until_the_option_confirms_it`: its case of subtotals demanded an answer, which was [inflated](tables-totals-above-the-last-line-count.md). Its grand total is now no sum, and a new test demands that the old file is refused. Second reader, by reading: as strict.
+- `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]` is **looser**, as planned until [late refreshes](jobs-refreshes-are-late-around-faults.md) are mended: a missed refresh alone is an expected failure that prints the gap. Its workload and limits are unchanged, and a late first estimate or a refusal still fails.
