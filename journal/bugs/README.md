@@ -2,12 +2,12 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 77 | 3 |
-| Wrong answers | 315 | 29 |
-| Crashes and hangs | 77 | 17 |
-| Security | 26 | 5 |
-| Other broken promises | 187 | 61 |
-| **All** | 682 | 115 |
+| Lost data | 78 | 2 |
+| Wrong answers | 332 | 14 |
+| Crashes and hangs | 78 | 16 |
+| Security | 30 | 3 |
+| Other broken promises | 187 | 62 |
+| **All** | 705 | 97 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -39,7 +39,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`firstlight sql` can say "Created table" and save it nowhere](saved-in-a-private-node.md) | fixed | new, in `6bb287f8` |
 | [A saved table whose index is lost cannot be read, and the error's advice deletes its rows](saved-lost-index-is-fatal.md) | fixed | new, in `6bb287f8` |
 | [If etcd is lost, so are views, published windows, and the names and owners of saved tables](saved-names-are-lost-with-etcd.md) | fixed | new, in `6bb287f8` |
-| [A `DROP` that was reported as refused can run later, and drop a newer table, if a proxy delivers its first try late](saved-refused-statement-runs-later.md) | **open** | new |
+| [A `DROP` that was reported as refused can run later, and drop a newer table, if a proxy delivers its first try late](saved-refused-statement-runs-later.md) | fixed | new |
 | [A drop or an upload that is repeated, or delivered late, destroys a newer table of its name](saved-repeated-request-hits-a-newer-table.md) | fixed | new, in `6bb287f8` |
 | [A change that fails because its token was revoked takes effect](saved-revoked-change-takes-effect.md) | fixed | what was left of `saved-cancelled-change-takes-effect` |
 | [Beside a temporary table, `public.NAME` means the wrong table, and `DISCARD TEMP` does nothing](saved-temporary-name-means-another.md) | fixed | new, in `6bb287f8` |
@@ -48,7 +48,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Once an old copy of the shared store is accepted, a stream's whole table is unreadable](store-accepted-copy-leaves-stream-unreadable.md) | fixed | new |
 | [An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made](store-accepted-copy-loses-its-last-seconds.md) | fixed | new |
 | [An old copy of `--store` under running nodes takes windows, results, saved tables and new streams, which are then lost](store-old-copy-takes-writes.md) | fixed | new, in `6bb287f8` |
-| [A loss of power takes confirmed data on SeaweedFS or HDFS with their default settings](store-that-does-not-sync.md) | **open** | new, in `6bb287f8` |
+| [A loss of power takes confirmed data on SeaweedFS with its default settings](store-that-does-not-sync.md) | **open** | new, in `6bb287f8` |
 | [A node whose clocks both stop can acknowledge a batch for a stream that was dropped and made again](streams-both-clocks-stop.md) | fixed | new, in `6bb287f8` |
 | [A stream's retention deletes records early if most clocks jump ahead](streams-clock-jump-expires-records.md) | fixed | new |
 | [During a rolling upgrade, two wrong clocks of five keep good records out of windows](streams-clocks-vote-within-a-build.md) | fixed | new |
@@ -153,20 +153,21 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The shell runs other SQL than it was given](clients-shell-rewrites.md) | fixed | clients 16 |
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
 | [A pandas frame has an integer for a timestamp with nanoseconds inside a struct](clients-struct-time-is-an-integer.md) | fixed | new |
+| [A tool that hides both notices and further columns shows a dashboard token's estimates as if they were exact](clients-token-estimates-are-unmarked.md) | **open** | new, in `3d0ee349` |
 | [On the PostgreSQL port, a parameter loses its offset if it is compared with a mix of dates and instants](clients-untyped-instant-loses-its-offset.md) | fixed | new |
 | [On the PostgreSQL port, a timestamp parameter inside `coalesce` or `CASE` is moved by its offset, if it meets a stream or a text file](clients-untyped-time-is-moved.md) | fixed | new |
 | [Without a sample, a few misdated rows double an estimate by month, and make a stop by `t > x` wrong](estimates-coarse-times-with-misdated-rows.md) | fixed | new, in `6bb287f8` |
 | [A mean, a `lag` or a sum of means over groups has a narrow, wrong interval if the sample lacks a small group](estimates-frame-lacks-a-group.md) | **open** | new, in `6bb287f8` |
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
 | [`--until-error` stops while a `HAVING` on a sum of mostly zeros hides large groups](estimates-having-on-zeros-hides-groups.md) | fixed | new, in `6bb287f8` |
-| [With no `LIMIT`, `--until-error` may stop with its rows in the wrong order, if they are sorted by an aggregate that is not selected](estimates-hidden-order-without-a-limit.md) | **open** | new, in `6bb287f8` |
+| [With no `LIMIT`, `--until-error` may stop with its rows in the wrong order, if they are sorted by an aggregate that is not selected](estimates-hidden-order-without-a-limit.md) | fixed | new, in `6bb287f8` |
 | [`--until-error` stops a top-k on the wrong rows if its ranking is not selected](estimates-hidden-ranking-stops-early.md) | fixed | new, in `6bb287f8` |
 | [Without a sample, an hour is called exact while an unread block holds some of it](estimates-hour-is-exact-too-soon.md) | fixed | new, in `6bb287f8` |
 | [An estimate by ids has no room for an id that a file not yet sampled makes up to eight times the largest](estimates-id-grown-under-eightfold.md) | **open** | new, in `6bb287f8` |
 | [With `--sample-by`, `unseen` was too small for a key that recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) | fixed | new |
 | [A large id in a file that is not yet sampled is left out of estimates by ids](estimates-large-id-in-a-new-file.md) | fixed | new, in `6bb287f8` |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
-| [`--until-error` stops with wrong rows if a `QUALIFY`, or a later filter or join, passes every group so far](estimates-late-filter-that-hides-nothing.md) | **open** | new |
+| [`--until-error` stops with wrong rows if a `QUALIFY`, or a later filter or join, passes every group so far](estimates-late-filter-that-hides-nothing.md) | fixed | new |
 | [`--until-error` stops with the wrong groups under `ORDER BY row_number() OVER () LIMIT` of a sorted subquery](estimates-limit-by-a-bare-row-number.md) | fixed | new |
 | [An early value mixed scaled and unscaled inputs, and could pass for a usable estimate](estimates-mixed-scales.md) | fixed | new |
 | [Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs](estimates-nan-in-an-unread-block.md) | fixed | samples 10 |
@@ -180,8 +181,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A remainder or a sine of an estimate has an interval that means nothing](estimates-remainder-has-a-false-interval.md) | fixed | new |
 | [The remainder of a median still has an interval that means nothing](estimates-remainder-of-a-median.md) | fixed | new |
 | [From blocks, a key of time that is true of NULL or of a short span gets narrow intervals that are far off](estimates-rows-outside-their-time-stratum.md) | fixed | new |
-| [`--until-error` stops with wrong rows on a `NOT IN`, a `HAVING` or a top-k above joined aggregates or a sum of sums](estimates-second-aggregate-is-not-judged.md) | **open** | new |
+| [`--until-error` stops with wrong rows on a `NOT IN`, a `HAVING` or a top-k above joined aggregates or a sum of sums](estimates-second-aggregate-is-not-judged.md) | fixed | new |
 | [Without a sample, estimates by day ignore rows with no date, and stop without their group](estimates-strata-ignore-null-dates.md) | fixed | new, in `6bb287f8` |
+| [The top rows of a sample are called `usable`](estimates-top-rows-are-called-usable.md) | fixed | new, in `3d0ee349` |
 | [Without a sample, an interval by two different time columns may lack room for an unread block](estimates-two-time-columns.md) | **open** | new, in `6bb287f8` |
 | [A union's estimate counts a later branch's renamed files twice, and stops](estimates-union-counts-renamed-files.md) | fixed | new, in `6bb287f8` |
 | [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
@@ -189,7 +191,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [With `--sample-by`, counts of the rows read so far were shown as estimates](estimates-unscaled-keys.md) | fixed | samples 8 |
 | [A weighted sum of groups stops at half its value, with a narrow interval](estimates-weighted-groups-omit-the-unseen.md) | fixed | new, in `6bb287f8` |
 | [A mean of weighted means, or a weight behind a threshold, has no room for a missing group](estimates-weighted-means-omit-the-unseen.md) | fixed | new, in `6bb287f8` |
-| [An estimate shows `row_number()`, or another window function of its groups' keys, as if it were exact](estimates-window-of-keys-passes-for-exact.md) | **open** | new |
+| [An estimate shows `row_number()`, or another window function of its groups' keys, as if it were exact](estimates-window-of-keys-passes-for-exact.md) | fixed | new |
 | [Outer joins count some rows twice and drop others if a node dies while the table's sample is out of reach](jobs-rerun-places-rows-by-position.md) | fixed | new, in `6bb287f8` |
 | [A job that starts again after an upgrade gets another `now()`](jobs-restart-has-another-now.md) | fixed | new, in `6bb287f8` |
 | [A job that starts again after an upgrade can read another table of the same name](jobs-restart-reads-another-table.md) | fixed | new |
@@ -227,7 +229,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that wakes writes `_SUCCESS` into an output in S3 that its user has taken away](programs-woken-node-marks-an-empty-output.md) | fixed | new |
 | [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
 | [A saved table's part that is damaged before its job ends is sealed as it is](saved-damage-before-the-seal.md) | fixed | what is left of `saved-tables-have-no-checksums` |
-| [A table that is dropped while the store is away comes back, if etcd is lost before the store returns](saved-drop-is-confirmed-without-its-copy.md) | **open** | what is left of `saved-names-are-lost-with-etcd` |
+| [A table that is dropped while the store is away comes back, if etcd is lost before the store returns](saved-drop-is-confirmed-without-its-copy.md) | fixed | what is left of `saved-names-are-lost-with-etcd` |
 | [A new cluster inherits dropped tables or a stranger's, or misses its own](saved-inheritance-takes-the-wrong-tables.md) | fixed | new, and never released |
 | [A job is `finished` before its table is saved, and stays so if it never is](saved-job-finishes-before-its-change.md) | fixed | new, in `6bb287f8` |
 | [After a move, a saved table that lacks a file is answered without it](saved-moved-table-lacks-a-file.md) | fixed | new, in `6bb287f8` |
@@ -368,9 +370,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
 | [Adding a table again by a path with `..` drops its options and its stream](tables-dotted-path-drops-options.md) | fixed | new, in `6bb287f8` |
 | [A CSV header such as `depot,2025,2026` counts as a record, with a warning](tables-doubtful-header-counts.md) | fixed | new, in `6bb287f8` |
-| [With `--header first`, the expiry of the first file silently drops a record of the next](tables-expired-header-takes-a-record.md) | **open** | new |
-| [An append of repetitive rows beside an expiry is taken for a compaction](tables-expiry-looks-like-a-compaction.md) | **open** | new, in `6bb287f8` |
-| [One Parquet file of floats rounds the other files' decimals, and so merges long ids](tables-float-file-rounds-decimals.md) | **open** | new |
+| [With `--header first`, the expiry of the first file silently drops a record of the next](tables-expired-header-takes-a-record.md) | fixed | new |
+| [An append of repetitive rows beside an expiry is taken for a compaction](tables-expiry-looks-like-a-compaction.md) | fixed | new, in `6bb287f8` |
+| [One Parquet file of floats rounds the other files' decimals, and so merges long ids](tables-float-file-rounds-decimals.md) | fixed | new |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
 | [A glob reads an Iceberg table's files as plain Parquet, deleted rows and all](tables-glob-steps-around-a-log.md) | fixed | new |
 | [A file that grows during a compaction fails its table, and may then count twice](tables-grown-file-of-a-compaction.md) | fixed | new, and never released |
@@ -383,7 +385,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's](tables-log-kept-elsewhere.md) | no bug | new |
 | [A compaction counts twice if its writer shortens the bounds of text otherwise](tables-loose-bounds-hide-a-compaction.md) | fixed | new, in `6bb287f8` |
 | [A compaction counts twice once its table is added again without its index](tables-lost-index-forgets-compactions.md) | fixed | new, in `6bb287f8` |
-| [One value in a new JSON file turns a struct's member, or a list's items, into text in silence](tables-member-turns-into-text.md) | **open** | new |
+| [One value in a new JSON file turns a struct's member, or a list's items, into text in silence](tables-member-turns-into-text.md) | fixed | new |
 | [A new file that is moved inside its table during a listing is missed](tables-moved-new-file-is-missed.md) | fixed | new, in `6bb287f8` |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
 | [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
@@ -398,7 +400,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A text file that is rewritten at the same size is read with its old contents' decimal mark and order of dates](tables-rewrite-of-one-size-keeps-its-notation.md) | **open** | new |
 | [A JSONL file that is written again in place can be left out with no warning](tables-rewritten-jsonl-is-dropped.md) | fixed | new, in `6bb287f8` |
 | [A CSV row of only NULLs is dropped, even from Firstlight's own `--output`](tables-row-of-nulls-is-dropped.md) | fixed | new, in `6bb287f8` |
-| [Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both](tables-saved-table-continues-a-history.md) | **open** | new |
+| [Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both](tables-saved-table-continues-a-history.md) | fixed | new |
 | [If a file has the columns `id` and `ID`, a query of `"ID"` silently reads `id`](tables-second-spelling-reads-the-first.md) | fixed | new |
 | [With a clock that is two seconds out, an exact answer holds part of a file that is still growing](tables-skewed-clock-takes-a-growing-file.md) | fixed | new |
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
@@ -406,10 +408,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A new file that is moved between the requests of a store's listing is missed](tables-store-listing-misses-a-moved-file.md) | fixed | new, in `6bb287f8` |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
 | [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
-| [A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL](tables-text-turns-into-numbers.md) | **open** | new |
+| [A file that expires, or a new one, can turn a text column into numbers, which merges codes or makes them NULL](tables-text-turns-into-numbers.md) | fixed | new |
 | [Dates such as `30/12/2026`, numbers beside an `NA` or with a decimal comma, and nested JSON are silently text](tables-text-values-compared-as-text.md) | fixed | new |
 | [A CSV file's `Total` line doubles a sum, with a warning](tables-total-line-counts.md) | fixed | new, in `6bb287f8` |
-| [Subtotals, and totals above a closing note, inflate a sum](tables-totals-above-the-last-line-count.md) | **open** | new, in `6bb287f8` |
+| [Subtotals, and totals above a closing note, inflate a sum](tables-totals-above-the-last-line-count.md) | fixed | new, in `6bb287f8` |
 | [Totals that are no exact sum count with no warning, and the empty row above totals counts](tables-totals-lose-their-warning.md) | fixed | new, in no release |
 | [Wrong Parquet bounds from a writer that is not known to be bad give a wrong exact answer](tables-unknown-writers-bounds-are-believed.md) | fixed | new, in `6bb287f8` |
 | [A zone that `%Z` cannot resolve makes a column of times text, with no warning](tables-unknown-zone-makes-times-text.md) | fixed | new |
@@ -422,12 +424,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Wrong statistics in a Parquet footer give a wrong exact answer](tables-wrong-parquet-bounds.md) | fixed | new |
 | [A query's zone moves the times of Parquet files that are not of their column's kind](tables-zone-moves-the-other-kind-of-file.md) | fixed | new |
 | [One Parquet file with zoned times moves the hours and days of a table's other files](tables-zoned-file-moves-the-others.md) | fixed | new, in `6bb287f8` |
-| [One new partition folder with an offset moves the other partitions' days, in a time zone](tables-zoned-folder-moves-the-others.md) | **open** | new |
+| [One new partition folder with an offset moves the other partitions' days, in a time zone](tables-zoned-folder-moves-the-others.md) | fixed | new |
 | [`AT TIME ZONE` shifts the wrong way on a CSV or JSON column whose times end in `Z` or an offset](tables-zoned-text-is-a-local-time.md) | fixed | new |
 | [An upgrade changes a running query's casts to `INTERVAL`, and the maps in its published windows](upgrade-intervals-and-maps-change.md) | fixed | new, and never released |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
 | [A continuous query starts on a joined table that lacks a file, and shows none of its warnings](windows-drop-their-tables-warnings.md) | fixed | new, in `6bb287f8` |
-| [An alert for silence never fires if it counts after `DISTINCT ON` or `unnest`, or groups by `window_start, ROLLUP(…)`](windows-empty-window-loses-its-total.md) | **open** | new |
+| [An alert for silence never fires if it counts after `DISTINCT ON` or `unnest`, or groups by `window_start, ROLLUP(…)`](windows-empty-window-loses-its-total.md) | fixed | new |
 | [A window that fits a node alone is published as an error because of another job's memory](windows-fail-for-anothers-memory.md) | fixed | new, in `6bb287f8` |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
 | [After `stream resume`, windows can lack a record that the stream's table has as on time](windows-lack-a-salvaged-record.md) | fixed | new, in `6bb287f8` |
@@ -447,8 +449,8 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A short outage of a service that a program calls for only some records gives a window a final error](windows-short-outage-is-final.md) | fixed | new, in `6bb287f8` |
 | [`--since 1h` skips windows if the node that takes the submit has a fast clock](windows-since-by-a-wrong-clock.md) | fixed | new |
 | [An alert with `--since` leaves out the empty windows at its start](windows-since-skips-first-empty-windows.md) | fixed | new, in `6bb287f8` |
-| [A running continuous query keeps an earlier release's wrong meaning, and its status does not say so](windows-stored-query-keeps-a-wrong-meaning.md) | **open** | new, in `6bb287f8` |
-| [A running total that is ordered by the event time can silently see only its own window](windows-total-by-event-time-sees-one-window.md) | **open** | new, in `6bb287f8` |
+| [A running continuous query keeps an earlier release's wrong meaning, and its status does not say so](windows-stored-query-keeps-a-wrong-meaning.md) | fixed | new, in `6bb287f8` |
+| [A running total that is ordered by the event time can silently see only its own window](windows-total-by-event-time-sees-one-window.md) | fixed | new, in `6bb287f8` |
 | [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
 | [A `TUMBLE` or `HOP` in a `WITH` query that nothing reads gives a continuous query the wrong windows, or the wrong stream](windows-unused-call-sets-the-windows.md) | fixed | new |
 | [An upgrade silently restarts a running total, if a subquery is sorted by another function across windows](windows-upgrade-mixes-up-running-totals.md) | fixed | new |
@@ -488,7 +490,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query waits for a sample that is out of reach, though its table is at hand](jobs-query-waits-for-its-sample.md) | fixed | batch 7 |
 | [A submit whose plan etcd refuses counts as a running job for an hour](jobs-refused-plan-keeps-its-slot.md) | fixed | protocol (by reading) |
 | [On busy cores, a job with large state that loses its only reducer is silent for minutes](jobs-silent-after-losing-a-reducer.md) | **open** | new, in `6bb287f8` |
-| [A failed read of a slow store moves its node's reducers, which loads the store more](jobs-slow-store-feeds-on-itself.md) | **open** | new, in `6bb287f8` |
+| [A failed read of a slow store moved its node's reducers, which loaded the store more](jobs-slow-store-feeds-on-itself.md) | fixed | new, in `6bb287f8` |
 | [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
 | [An idle PostgreSQL session keeps a finished job's memory, and other queries wait an hour for it](memory-ended-job-keeps-its-program.md) | fixed | new, in `6bb287f8` |
@@ -558,12 +560,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | --- | --- | --- |
 | [The page's CSV file hands formulas to a spreadsheet, and does not say that it lacks rows](clients-page-csv-misleads.md) | fixed | new |
 | [Signing out of the page leaves other tabs signed in](clients-sign-out-leaves-tabs.md) | fixed | new |
-| [An analyst can make a node restart by cancelling one `regexp_replace` of a long value](security-cancelled-regex-restarts-a-node.md) | **open** | new, in `6bb287f8` |
+| [An analyst can make a node restart by cancelling one `regexp_replace` of a long value](security-cancelled-regex-restarts-a-node.md) | fixed | new, in `6bb287f8` |
 | [On the PostgreSQL port, a revoked token starts jobs, and a change after a no-break space passes for a query](security-change-passes-for-a-query.md) | fixed | new, in `6bb287f8` |
 | [A job's command can change a table's files or the shared store](security-commands-write-tables.md) | fixed | new |
 | [One analyst's many small jobs fill etcd](security-ended-jobs-fill-etcd.md) | fixed | security 13, by reading |
 | [`explain` passes the escape sequences in a column's name on to the terminal](security-explain-passes-escapes.md) | fixed | new |
 | [One user can take every place for a job by submitting to each node in turn](security-jobs-counted-per-node.md) | fixed | security 18 |
+| [An analyst can read the answer to another's query of a temporary table](security-jobs-show-temporary-tables.md) | fixed | new, in `3d0ee349` |
 | [An unread `SELECT` stores many times its table](security-large-results-fill-the-store.md) | fixed | security 17 |
 | [An output with a very long path holds a thread for many minutes](security-long-output-paths.md) | fixed | new |
 | [One analyst's long queries fill etcd, and break the list of jobs](security-long-queries-fill-etcd.md) | fixed | security 13, protocol 6 |
@@ -575,8 +578,8 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An output named `_SUCCESS` stops everybody's outputs for good](security-output-named-like-the-marker.md) | fixed | security 11 |
 | [One user's PostgreSQL sessions together can take all of a node's memory](security-postgres-sessions-together.md) | fixed | new |
 | [A command that looks for its node and kills it does so again after every restart](security-programs-that-seek-out-their-node.md) | fixed | security 4 |
-| [On Ray, restarting a node overwrites new secrets with the old ones](security-ray-puts-old-secrets-back.md) | **open** | new |
-| [A caller with no token can load etcd through `/readyz`, and windows, logs and outputs count against no quota](security-readyz-loads-etcd.md) | **open** | new, in `6bb287f8` |
+| [On Ray, restarting a node overwrites new secrets with the old ones](security-ray-puts-old-secrets-back.md) | fixed | new |
+| [A caller with no token can load etcd through `/readyz`](security-readyz-loads-etcd.md) | fixed | new, in `6bb287f8` |
 | [A refused output tells an analyst which files exist on the node](security-refusals-show-files.md) | fixed | security 21 |
 | [Each new spelling of a runaway query makes the nodes that it reaches restart again](security-restarts-without-end.md) | fixed | security 6, security 16 |
 | [A node that is cut off from etcd still reads for a revoked token, and the token's jobs and sinks run on](security-revocation-has-gaps.md) | **open** | new, in `6bb287f8` |
@@ -587,6 +590,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A revoked administrator's token can still replace tables, and drop and create sinks](security-revoked-token-still-changes.md) | fixed | new, in `6bb287f8` |
 | [Every user of the machine can read a `--store` folder](security-store-is-readable.md) | fixed | new |
 | [An error passes a record's escape sequences on to the terminal](security-terminal-escapes.md) | fixed | security 20 |
+| [Windows, logs and outputs count against no quota](security-windows-have-no-quota.md) | **open** | new, in `6bb287f8` |
 
 ### Other broken promises
 
@@ -680,6 +684,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |
 | [A `UNION ALL` of large aggregates failed with "No field named", if a column had a subquery and the union was sorted or filtered](jobs-united-aggregates-lose-their-names.md) | fixed | found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md) |
 | [The first query of a table fails if its sample's index is lost](jobs-unpinned-sample-index-is-lost.md) | fixed | new, in `6bb287f8` |
+| [On an overloaded large cluster, a job with large state can go over 10 s without a refresh](jobs-wide-shuffle-outlasts-its-reserve.md) | **open** | new, in `3d0ee349` |
 | [A Delta table below a folder with `%` in its name, or an Iceberg table with distant metadata, has its files called gone](lakes-files-sought-in-the-wrong-folder.md) | fixed | new, in `6bb287f8` |
 | [A small Iceberg table gives old answers for a minute once it has had 1,000 commits](lakes-many-commits-make-it-stale.md) | fixed | new, in `6bb287f8` |
 | [An Iceberg table with two partition columns of one decimal type is called malformed](lakes-repeated-avro-type-is-refused.md) | fixed | new |

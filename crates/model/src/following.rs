@@ -24,10 +24,28 @@ pub struct FollowOptions {
     // looks like an expired one, and its rows would vanish from exact answers. Turn it on where files are deleted on
     // purpose.
     pub follow_removals: Option<bool>,
-    /// How often one node compares the table with its source. A small table is also compared for every query.
+    /// How often one node compares the table with its source. Giving it lets a large table's exact answers be that old.
+    // Spares a large folder a listing for each exact answer (journal/840-current-exact-answers.md). Off because those
+    // answers then lack the latest files. Turn it on where a listing takes longer than users will wait.
     #[serde(with = "humantime_serde")]
     #[schema(value_type = Option<String>)]
     pub check_every: Option<Duration>,
+    /// What it means if a folder's new files have the rows of older ones.
+    #[serde(deserialize_with = "crate::stored::since::<7, _, _>")]
+    pub overlaps: Option<Overlaps>,
+}
+
+/// What it means if a folder's new files have the rows of older ones. The bytes cannot tell, so only the owner can.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Overlaps {
+    /// It is not known, so queries are refused until one side is deleted.
+    #[default]
+    Refuse,
+    /// They are new records, and every file counts.
+    Append,
+    /// They are a compaction, of which one side counts.
+    Compaction,
 }
 
 impl FollowOptions {
@@ -36,6 +54,7 @@ impl FollowOptions {
         FollowOptions {
             follow_removals: self.follow_removals.or(earlier.follow_removals),
             check_every: self.check_every.or(earlier.check_every),
+            overlaps: self.overlaps.or(earlier.overlaps),
         }
     }
 
@@ -89,10 +108,15 @@ pub struct AsOf {
 }
 
 impl AsOf {
-    /// Says how old the table called `name` may be, unless it is current. The other clients have this sentence too.
+    /// Says how old the table called `name` may be, unless it is current.
     pub fn note(&self, name: &str) -> Option<String> {
-        (!self.current).then(|| format!("{name} is read as of {}.", self.time.format("%Y-%m-%d %H:%M:%S UTC")))
+        (!self.current).then(|| age_note(name, self.time))
     }
+}
+
+/// Says when the table called `name` was last known to be current. The other clients have this sentence too.
+pub fn age_note(name: &str, time: DateTime<Utc>) -> String {
+    format!("{name} is read as of {}.", time.format("%Y-%m-%d %H:%M:%S UTC"))
 }
 
 /// What was known of a table's source when a job pinned its version.
@@ -123,10 +147,12 @@ impl Freshness {
 pub enum SourceCheck {
     /// By a check that began after the submit did.
     AtSubmit,
-    /// By the latest periodic check.
+    /// By the latest periodic check, which the table's administrator has accepted as enough.
     Periodic,
     /// The source did not answer in time. The job gives estimates, and its exact answer waits for the check.
     Pending,
+    /// The source is too large to check before the first estimate. Only the exact answer waits for its check.
+    BesideScan,
 }
 
 /// What kind of error ended a job, where a client can act on that.

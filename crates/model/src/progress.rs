@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::api::{JobSummary, Stats};
+use crate::profile::Profile;
 
 /// The reply to `GET /v1/jobs/JOB`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -13,6 +14,9 @@ pub struct Progress {
     pub summary: JobSummary,
     /// Why the job failed, if it did.
     pub error: Option<String>,
+    /// Why a running continuous query's windows may not be what its SQL would give now.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
     /// The number of its latest cut.
     pub seq: u64,
     /// Whether its estimate is good enough that it no longer goes first.
@@ -29,6 +33,9 @@ pub struct Progress {
     pub nodes: Vec<NodeProgress>,
     /// The latest times that work was taken from a node, oldest first.
     pub verdicts: Vec<VerdictSummary>,
+    /// Where its time has gone, as of a few seconds ago. A job of an earlier release has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub profile: Option<Profile>,
 }
 
 /// Why a job took work from a node.

@@ -80,6 +80,8 @@ impl Registry {
             statement: None,
             change: None,
             constants: Vec::new(),
+            is_private: false,
+            explanation: None,
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

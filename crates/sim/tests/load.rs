@@ -20,6 +20,34 @@ fn four_times_the_capacity_delays_neither_openings_nor_refreshes() {
     assert!(overloaded.exact_finished * 10 >= calm.exact_finished * 8, "overload costs little throughput");
 }
 
+fn assert_refreshes_are_on_time(nodes: u32, times_capacity: u32, seed: u64) {
+    let waits = Load { seed, ..Load::working_day(nodes, times_capacity) }.run();
+    for (kind, gaps) in [("light", &waits.refreshes), ("heavy", &waits.heavy_refreshes)] {
+        assert!(
+            gaps.last().is_some_and(|&gap| gap < REFRESH_MAX),
+            "a {kind} job's refresh is late, with seed {seed}:\n{waits}"
+        );
+    }
+}
+
+#[test]
+fn every_job_is_refreshed_in_time_and_heavy_ones_too() {
+    (1..=6).into_par_iter().for_each(|seed| assert_refreshes_are_on_time(16, 1, seed));
+}
+
+/// A known bug: `journal/bugs/jobs-wide-shuffle-outlasts-its-reserve.md`.
+#[test]
+#[should_panic(expected = "a heavy job's refresh is late")]
+fn a_wide_heavy_job_is_refreshed_in_time_under_overload() {
+    assert_refreshes_are_on_time(100, 4, 2);
+}
+
+#[test]
+fn a_brief_scan_costs_each_node_one_parcel_and_few_other_messages() {
+    let waits = Load { is_virtual: true, ..Load::working_day(100, 0) }.run_alone();
+    assert!(waits.exact_finished == 1 && waits.messages < 6 * 100, "{waits}");
+}
+
 #[test]
 fn a_queued_job_is_refreshed_on_its_few_nodes_and_finishes_once_its_turn_comes() {
     let queued = Duration::ZERO..Duration::from_secs(60);

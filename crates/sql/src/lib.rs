@@ -78,7 +78,7 @@ pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
 pub use self::language::{
-    Description, KEY_COLUMN, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, check_inlining, costly_calls,
+    Description, KEY_COLUMN, SYSTEM_JOBS, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, check_inlining, costly_calls,
     may_read_the_clock, round_casts_to_integers, type_limiter, walk, with_views,
 };
 use self::language::{Environment, Query, Syntax};
@@ -226,7 +226,10 @@ pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windo
 
 /// Whether a continuous query keeps a meaning that a later edition of SQL has corrected. `tables` is as for [`load_per_window`].
 pub fn has_outdated_meaning(sql: &str, plan: &Plan, tables: &Tables) -> Result<bool> {
-    Query::is_outdated(sql, tables, plan).map_err(|error| error.pointing_into(sql))
+    let check = || {
+        Ok(Query::is_outdated(sql, tables, plan)? || continuous::is_outdated(&Query::of_job(sql, tables, plan)?, plan)?)
+    };
+    check().map_err(|error: error::Error| error.pointing_into(sql))
 }
 
 /// Describes how a query would run, as `EXPLAIN` does.

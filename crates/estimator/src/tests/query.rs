@@ -201,6 +201,8 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         statement: None,
         change: None,
         constants: Vec::new(),
+        is_private: false,
+        explanation: None,
         observed_ranks,
     }
 }

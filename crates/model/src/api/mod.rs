@@ -13,7 +13,9 @@ use utoipa::ToSchema;
 pub use self::events::*;
 pub use self::receipts::*;
 pub use self::tables::*;
-pub use crate::following::{AsOf, Continuation, ErrorCode, FollowOptions, RESUBMITS_MAX, RESUBMITTED, SourceSummary};
+pub use crate::following::{
+    AsOf, Continuation, ErrorCode, FollowOptions, Overlaps, RESUBMITS_MAX, RESUBMITTED, SourceSummary,
+};
 use crate::progress::Load;
 pub use crate::sampling::{IdSampleSummary, SampleOptions, SampleShare, SampleState, SampleSummary};
 use crate::saved::Session;
@@ -93,6 +95,9 @@ pub struct JobSummary {
     pub windows: Option<u64>,
     /// The job's query, or a summary of its program.
     pub sql: String,
+    /// Whether only its user and administrators may see it, because of a temporary or uncommitted relation.
+    #[serde(default, deserialize_with = "crate::stored::since::<7, _, _>")]
+    pub private: bool,
 }
 
 /// One of the list that `GET /v1/nodes` returns: a node that holds its lease.

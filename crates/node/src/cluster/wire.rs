@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use firstlight_model::profile::NodeUsage;
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
 use firstlight_protocol::{
@@ -48,7 +49,8 @@ pub(crate) enum PeerRequest {
     Slice { slice: Slice, is_paced: bool },
     /// The caller sends a partition's partial result at cut `seq`. The reply is an [`ACKNOWLEDGEMENT`].
     /// It is read only if the coordinator has `room_bytes` for it. A continuous job's is always read.
-    PartialResult { reduce_task: ReduceTask, seq: u64, room_bytes: Option<u64> },
+    /// No report follows a job's last reduce, so what the node has `used` comes along.
+    PartialResult { reduce_task: ReduceTask, seq: u64, room_bytes: Option<u64>, used: Box<NodeUsage> },
     /// Fetches retained runs for a reducer that is being rebuilt. The reply is a label within `wanted` and its digest,
     /// then that partition's pages of it.
     RetainedRuns { partition: Partition, wanted: Label },
@@ -56,7 +58,7 @@ pub(crate) enum PeerRequest {
     /// yet made.
     Pull(Pull),
     /// The caller sends this user's submission. The first reply says whether the job has started, and its updates follow.
-    Submit { user: String },
+    Submit { user: String, is_administrator: bool },
     /// The replies are the job's `JobUpdate`s, from the latest estimate on.
     Follow,
     /// The replies are the job's updates, forwarded from this coordinator, which the caller cannot reach.

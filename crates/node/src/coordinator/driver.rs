@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::{Event, StopReason};
-use firstlight_model::{Failure, TargetFrontier};
+use firstlight_model::profile::WorkPhase;
+use firstlight_model::{Failure, SourceCheck, TargetFrontier};
 use firstlight_protocol::{
     Coordinator, CoordinatorAction, CoordinatorStart, Ending, JobState, NodeVerdict, REFRESH_MAX, Reason, Time,
 };
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 use super::events::{self, ArrowAnswer};
 use super::latency::LatencyTimers;
+use super::profile::ProfileKeeper;
 use super::registry::{Claim, CoordinatorInput};
 use super::runner::{CoordinatorRunner, ExternalRows, FileCheck, FinishedCut, StoredJobState};
 use super::stop_timer::StopTimer;
@@ -31,10 +33,10 @@ use crate::jobs::event::{EncodedEvent, JobUpdate};
 use crate::jobs::job::Job;
 use crate::jobs::loaded::Loaded;
 
-/// Batches reports on large clusters, where both the cost of a poll and the rate of reports grow with the node count.
-/// After a poll that produced no action, the loop pauses for this many times the poll's duration.
+/// Batches a wide job's reports, since both the cost of a poll and the rate of reports grow with the node count. After a
+/// poll that produced no action, the loop pauses for this many times the poll's duration. A cell has too few reports for that.
 const PAUSE_PER_POLL: u32 = 20;
-/// A shorter pause, as on a small cluster, is not worth a timer.
+/// A shorter pause is not worth a timer.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(15);
 
@@ -69,6 +71,7 @@ struct CoordinatorDriver {
     /// The event that ends the job, once the job state that commits it is stored.
     last_event: Option<EncodedEvent>,
     latency: LatencyTimers,
+    profile: ProfileKeeper,
     /// When to tell clients that the next answer is late, unless one is shown first. `None` once they know.
     late_notice_at: Option<Time>,
     is_cancelled: bool,
@@ -80,6 +83,8 @@ struct CoordinatorDriver {
     /// The `seq` of the last cut whose windows were emitted, and the provisional event for its open windows.
     provisional: (u64, Option<EncodedEvent>),
     file_check: FileCheck,
+    /// That check, and then the one of large tables.
+    exact_check: FileCheck,
     /// The slow actions in progress. Dropping the driver cancels them.
     pending_actions: FuturesUnordered<BoxFuture<'static, ActionOutcome>>,
 }
@@ -113,7 +118,7 @@ impl CoordinatorRunner {
     /// another node takes it over.
     pub(crate) fn start(self: &Arc<Self>, claim: Claim, job: Arc<Job>) {
         claim.mark_coordinating();
-        self.lifecycle.spawn(drive(self.clone(), claim, job, Origin::Submit));
+        self.spawn(claim, job, Origin::Submit);
     }
 
     /// Coordinates the job in a new epoch, from its `stored` job state if it has one. `reason` says what became of the
@@ -126,7 +131,12 @@ impl CoordinatorRunner {
         reason: Option<Reason>,
     ) {
         claim.mark_coordinating();
-        self.lifecycle.spawn(drive(self.clone(), claim, job, Origin::Takeover(stored.map(Box::new), reason)));
+        self.spawn(claim, job, Origin::Takeover(stored.map(Box::new), reason));
+    }
+
+    fn spawn(self: &Arc<Self>, claim: Claim, job: Arc<Job>, origin: Origin) {
+        let meter = job.meter.of(WorkPhase::Coordinate);
+        self.lifecycle.spawn(meter.polling(Box::pin(drive(self.clone(), claim, job, origin))));
     }
 }
 
@@ -137,10 +147,12 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         Origin::Takeover(stored, reason) => (false, stored, reason),
     };
     let mut members = runner.membership.changes();
-    let (version, job_state) = stored.map(|stored| (stored.version, stored.value)).unzip();
+    let (version, mut job_state) = stored.map(|stored| (stored.version, stored.value)).unzip();
+    let profile = ProfileKeeper::new(&job, (runner.clock, &runner.membership, runner.job_limits), job_state.as_mut());
     let latency = LatencyTimers::of(&job.plan, job_state.as_ref());
     let has_published =
         job_state.as_ref().and_then(|it| it.window_progress.as_ref()).is_some_and(|it| it.published.count() > 0);
+    let were_current = job_state.as_ref().is_some_and(|it| it.were_tables_current);
     let mut health = runner.health.changes();
     let mut halts = runner.records.halt_changes();
     let start = CoordinatorStart {
@@ -153,8 +165,15 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
     };
     let coordinator = Coordinator::new(runner.clock.now(), job.spec.clone(), start);
     // The check runs concurrently with the job, so that the first estimate does not wait for it.
-    let file_check = runner.clone().check_files(job.clone(), has_published).boxed().shared();
-    let pending_actions = FuturesUnordered::from_iter([file_check.clone().map(ActionOutcome::FilesChecked).boxed()]);
+    let file_check = runner.clone().check_files(job.clone(), has_published, were_current).boxed().shared();
+    let has_large_tables = job.plan.freshness.values().any(|it| it.check == SourceCheck::BesideScan);
+    let exact_check = match has_large_tables && !were_current && job.plan.continuous.is_none() {
+        true => runner.clone().check_large_tables(job.clone(), file_check.clone()).boxed().shared(),
+        false => file_check.clone(),
+    };
+    // A job that may stop with an estimate has its large tables checked only if it gets to its exact answer.
+    let first_check = if job.plan.options.until_error.is_some() { &file_check } else { &exact_check };
+    let pending_actions = FuturesUnordered::from_iter([first_check.clone().map(ActionOutcome::FilesChecked).boxed()]);
     let mut driver = CoordinatorDriver {
         runner: runner.clone(),
         ticket: TicketHolder::new(runner.waitlist.clone(), job.clone()),
@@ -170,7 +189,9 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         external_rows: ExternalRows::NONE,
         last_event: None,
         latency,
+        profile,
         file_check,
+        exact_check,
         late_notice_at: None,
         is_cancelled: false,
         stop_timer: None,
@@ -190,9 +211,12 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         driver.coordinator.on_health(runner.health.current());
         driver.count_followers();
         driver.announce_if_late();
+        let first_open = driver.window_driver.as_ref().and_then(|it| it.first_open_in_stream());
+        driver.profile.tick(&mut driver.coordinator, &driver.claim, first_open);
         let began = runner.clock.now();
         let actions = driver.coordinator.poll(began);
-        let pause = if actions.is_empty() { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
+        let batches = actions.is_empty() && driver.coordinator.is_wide();
+        let pause = if batches { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
         driver.ticket.set_need(driver.coordinator.need());
         if actions.iter().any(|action| matches!(action, CoordinatorAction::Assign { .. })) {
             driver.watch.set_nodes(driver.coordinator.watched());
@@ -303,7 +327,9 @@ impl CoordinatorDriver {
 
     fn on_input(&mut self, input: CoordinatorInput) {
         match input {
-            CoordinatorInput::Report(from, report) => {
+            CoordinatorInput::Usage(from, used) => self.profile.on_usage(from, Some(used)),
+            CoordinatorInput::Report(from, mut report) => {
+                self.profile.on_usage(from, report.used.take());
                 self.coordinator.on_report(self.runner.clock.now(), from, *report)
             }
             CoordinatorInput::PartialResult(reduce_task, seq, bytes) => {
@@ -334,7 +360,7 @@ impl CoordinatorDriver {
                 self.coordinator.on_stored();
                 self.enforce_stop_timeout();
             }
-            ActionOutcome::ExactAnswerIsLate if self.file_check.peek().is_none() => {
+            ActionOutcome::ExactAnswerIsLate if self.exact_check.peek().is_none() => {
                 self.late_notice_at = None;
                 self.claim.publish(JobUpdate::Status(events::unchecked_event()))
             }
@@ -369,6 +395,9 @@ impl CoordinatorDriver {
     /// Performs an action, or starts it if it is slow. Returns whether the loop should continue.
     fn perform(&mut self, action: CoordinatorAction) -> bool {
         let (runner, job) = (&self.runner, &self.job);
+        if matches!(action, CoordinatorAction::Assign { .. } | CoordinatorAction::Collect { .. }) {
+            job.meter.count(|usage| usage.messages += 1);
+        }
         match action {
             CoordinatorAction::Assign { to, assignment, with_plan } => {
                 let plan = with_plan.then(|| job.plan.clone());
@@ -378,15 +407,22 @@ impl CoordinatorDriver {
                 runner.exchange.send(to, encode(&Message::Collect { job: job.id, map_task, must_map }))
             }
             CoordinatorAction::Store(mut job_state) => {
+                self.profile.fill_in(&mut job_state);
                 // Only the write that ends the job saves an answer.
                 let mut answer = if job_state.ending.is_some() { self.answer.take() } else { None };
                 // An answer is exact only if its files are confirmed. Without that, it only satisfies `until_error`.
-                if job_state.ending == Some(Ending::Finished) && self.file_warnings().is_none() {
+                let is_confirmed = self.exact_check.peek().is_some_and(Result::is_ok);
+                job_state.were_tables_current |= is_confirmed;
+                let is_unconfirmed = job_state.ending == Some(Ending::Finished) && !is_confirmed;
+                if is_unconfirmed {
                     job_state.ending = Some(Ending::Stopped);
                     answer.iter_mut().for_each(|answer| answer.reason = Some(StopReason::UntilError));
                 }
-                let warnings = || self.file_warnings().unwrap_or_else(|| vec![events::UNCHECKED.to_owned()]);
-                let answer = answer.map(|answer| ArrowAnswer { warnings: warnings(), ..answer });
+                let mut warnings = self.file_warnings().unwrap_or_default();
+                if is_unconfirmed || self.file_warnings().is_none() {
+                    warnings.push(events::UNCHECKED.to_owned());
+                }
+                let answer = answer.map(|answer| ArrowAnswer { warnings, ..answer });
                 let rows = self.external_rows.clone();
                 let storing = runner.clone().store(job.clone(), self.version, *job_state, answer, rows);
                 let outcome = storing.map(|outcome| match outcome {
@@ -400,7 +436,8 @@ impl CoordinatorDriver {
                     let notice = sleep(FILE_CHECK_NOTICE_AFTER).map(|()| ActionOutcome::ExactAnswerIsLate);
                     self.pending_actions.push(notice.boxed());
                 }
-                let finishing = runner.clone().finish(job.clone(), commit, partial_results, self.file_check.clone());
+                let check = if commit.complete { &self.exact_check } else { &self.file_check };
+                let finishing = runner.clone().finish(job.clone(), commit, partial_results, check.clone());
                 self.pending_actions.push(finishing.map(|outcome| ActionOutcome::Finished(Box::new(outcome))).boxed());
             }
             CoordinatorAction::EmitWindows { commit, partial_results, first_seq } => {
@@ -427,7 +464,8 @@ impl CoordinatorDriver {
                 }
                 let warnings = self.file_warnings().unwrap_or_default();
                 if let Some(answer) = &mut self.answer {
-                    answer.stats = self.coordinator.job_state().stats();
+                    answer.stats =
+                        self.profile.on_estimate(answer.usable == Some(true), self.coordinator.job_state().stats());
                     runner.metrics.estimates.inc();
                     self.claim.publish(JobUpdate::Estimate {
                         seq: answer.seq,

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_compute::Precision;
-use firstlight_model::Failure;
+use firstlight_model::profile::WorkPhase;
+use firstlight_model::saved::Draft;
+use firstlight_model::{Failure, SourceCheck};
 use firstlight_protocol::{Commit, Ending, JobState, Verdict, lineage};
 use firstlight_storage::meta::Version;
 use firstlight_storage::objects::{outlasting_outages, unanswering_stores};
@@ -20,6 +22,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use tokio::time::{sleep, timeout};
 
 use super::events::{self, ArrowAnswer};
+use super::profile::JobLimits;
 use super::relief::{Awaited, PendingWrite};
 use super::waitlist::WaitlistDriver;
 use crate::cluster::catalog::Catalog;
@@ -37,7 +40,7 @@ use crate::jobs::job::{Job, coverage_of, short_summary, state_of};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::partial_results::{WITHHELD, too_large};
 use crate::jobs::saving::Saver;
-use crate::jobs::{output, report, result};
+use crate::jobs::{analysis, output, report, result};
 use crate::metrics::Metrics;
 use crate::scheduler::Priority;
 
@@ -65,6 +68,7 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) answer_quota: Arc<AnswerQuota>,
     /// The largest result that is stored with its job state.
     pub(crate) inline_result_bytes: u64,
+    pub(crate) job_limits: JobLimits,
 }
 
 /// The check that the job's versions of its tables were current, which takes no time unless a store was silent at the
@@ -124,7 +128,10 @@ impl CoordinatorRunner {
         let write = PendingWrite { membership: &self.membership, exchange: &self.exchange, job: job.id, previous };
         // If the output or the result cannot be saved, the job state that is stored says that the job failed instead.
         if job_state.ending == Some(Ending::Finished) {
-            let assemble = write.run(Awaited::ObjectStore, output::assemble(&job.plan, job_state.epoch, parts));
+            let assemble = write.run(Awaited::ObjectStore, async {
+                self.keep_caveats(&job, answer.as_ref()).await?;
+                output::assemble(&job.plan, job_state.epoch, parts).await
+            });
             if let Err(ending) = self.save_unless_cancelled(&job, assemble).await {
                 (job_state.ending, answer) = (Some(ending), None);
             }
@@ -154,6 +161,7 @@ impl CoordinatorRunner {
         let (began, inline_bytes) = (self.clock.now(), inline_result.as_ref().map_or(0, Bytes::len));
         let storing = self.records.replace_job_state(job.id, previous, &job_state, inline_result);
         let stored = write.run(Awaited::MetadataStore, storing).await?;
+        job.meter.count(|usage| usage.wait_us.metadata_store += (self.clock.now() - began).as_micros() as u64);
         let Some(version) = stored else { return Ok(None) };
         self.metrics.job_state_write_seconds.observe((self.clock.now() - began).as_secs_f64());
         if let Some(ending) = &job_state.ending {
@@ -180,6 +188,14 @@ impl CoordinatorRunner {
             last_event = None;
         }
         Ok(Some(StoredJobState { version, last_event }))
+    }
+
+    /// If the job saves a table, stores with that what its `answer` warns of.
+    async fn keep_caveats(&self, job: &Job, answer: Option<&ArrowAnswer>) -> Result<(), Failure> {
+        let draft = job.plan.change.as_ref().and_then(|change| change.draft.as_ref());
+        let (Some((id, Draft::Table { .. })), Some(answer)) = (draft, answer) else { return Ok(()) };
+        let skipped = answer.skipped_records.unwrap_or(0);
+        self.with_shared_store(|| self.catalog.store_caveats(*id, &answer.warnings, skipped)).await
     }
 
     /// Saves a result in the shared store, if its user's quota has room for it.
@@ -247,26 +263,31 @@ impl CoordinatorRunner {
         self: Arc<Self>,
         job: Arc<Job>,
         has_published: bool,
+        were_current: bool,
     ) -> Result<Vec<String>, Failure> {
         let check = || async {
             if job.plan.continuous.is_none() {
-                return self.catalog.confirm(&job.plan).await;
+                if !were_current {
+                    self.catalog.confirm(&job.plan, SourceCheck::Pending).await?;
+                }
+                return self.catalog.warnings(&job.plan).await;
             }
             // A continuous job has its own copy of its tables. A published window proves that its build can load it.
             let is_proven = has_published
                 && self.records.plan_and_build(job.id).await?.is_some_and(|(planned_by, _)| planned_by == BUILD);
             if is_proven { Ok(Vec::new()) } else { self.loader.try_program(&job).await.map(|_| Vec::new()) }
         };
-        // An outage says nothing about the files, so retry without limit. The driver drops this future when the job
-        // ends.
-        loop {
-            match retry_transient(check).await {
-                Err(why) if why.is_retryable() => {
-                    tracing::warn!(job = %job.id, %why, "cannot check the tables' files yet")
-                }
-                outcome => return outcome,
-            }
-        }
+        until_checked(&job, check).await
+    }
+
+    /// Adds to the `file_check` what only an exact answer waits for: the check of the job's large tables.
+    pub(super) async fn check_large_tables(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        file_check: FileCheck,
+    ) -> Result<Vec<String>, Failure> {
+        let warnings = file_check.await?;
+        until_checked(&job, || self.catalog.confirm(&job.plan, SourceCheck::BesideScan)).await.map(|()| warnings)
     }
 
     /// Combines the reducers' partial results at `commit` into one answer, on the compute pool.
@@ -296,7 +317,7 @@ impl CoordinatorRunner {
         let attempt = || async {
             let (program, partial_results, coverage) =
                 (self.loader.program(&job).await?, partial_results.clone(), coverage_of(&commit));
-            let account = self.loader.account(&job);
+            let account = self.loader.account(&job, WorkPhase::Coordinate);
             let account = if commit.complete { account } else { account.for_early_answer() };
             self.loader
                 .pool_for(&job)
@@ -327,9 +348,16 @@ impl CoordinatorRunner {
         if commit.complete && job.plan.options.output.is_some() && finished.written.is_none() {
             return Err(Failure::Permanent("this program writes no files; run it without an output".to_owned()));
         }
+        if job.plan.explanation.is_some() {
+            // Nobody will read these rows. If they stay, they are collected with the job.
+            OptionFuture::from(finished.spilled.take().as_deref().map(|key| self.records.store().delete(key))).await;
+        }
         let external_rows =
             ExternalRows { parts: finished.written.take().unwrap_or_default(), spilled: finished.spilled.take() };
         let mut answer = events::answer(&job, &commit, finished);
+        if job.plan.explanation.is_some() {
+            answer = analysis::counted(answer);
+        }
         let skipped = self.with_shared_store(|| self.skipped_in_whole_tables(&job, commit.complete)).await?;
         answer.skipped_records = Some(answer.skipped_records.unwrap_or(0) + skipped).filter(|&skipped| skipped > 0);
         Ok(FinishedCut { answer: Some(answer), external_rows, verdict })
@@ -346,7 +374,10 @@ impl CoordinatorRunner {
         }
         let plan = job.plan.clone();
         let count = move || firstlight_sql::skipped_in_whole_tables(&plan, &tables, is_exact);
-        self.loader.pool_for(job).run_task(Priority::QuickOf(job.id), self.loader.account(job), count).await
+        self.loader
+            .pool_for(job)
+            .run_task(Priority::QuickOf(job.id), self.loader.account(job, WorkPhase::Coordinate), count)
+            .await
     }
 }
 
@@ -357,6 +388,19 @@ async fn await_unless_a_store_is_away(mut file_check: FileCheck) -> Result<(), F
             Ok(outcome) => return outcome.map(drop),
             Err(_) if unanswering_stores().is_empty() => {}
             Err(_) => return Ok(()),
+        }
+    }
+}
+
+/// An outage says nothing about the files, so this retries without limit. The driver drops it when the job ends.
+async fn until_checked<T, Check: Future<Output = Result<T, Failure>>>(
+    job: &Job,
+    check: impl Fn() -> Check,
+) -> Result<T, Failure> {
+    loop {
+        match retry_transient(&check).await {
+            Err(why) if why.is_retryable() => tracing::warn!(job = %job.id, %why, "cannot check the tables' files yet"),
+            outcome => return outcome,
         }
     }
 }

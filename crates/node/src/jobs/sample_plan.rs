@@ -82,6 +82,8 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, pilot: &
         statement: None,
         change: None,
         constants: Vec::new(),
+        is_private: false,
+        explanation: None,
         continuous: None,
     }
 }

@@ -51,6 +51,7 @@ use crate::cluster::secret;
 use crate::cluster::starting::retry_step;
 use crate::cluster::store_watch::SharedStoreCut;
 use crate::cluster::versions::{self, BUILD};
+use crate::coordinator::JobLimits;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::output::Outputs;
@@ -134,7 +135,7 @@ impl Node {
         let logs = settings.cluster_dir.iter().map(|dir| dir.join("log"));
         let own_folders = logs.chain(["spills", "cache"].map(|name| settings.dir.join(name)));
         let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?.reserving(own_folders);
-        let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
+        let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache_size());
         let budget = Budget::new(settings.memory.as_u64());
         objects::set_wait_check(budget::check_while_waiting);
         let lifecycle = Lifecycle::on_current_runtime();
@@ -237,6 +238,7 @@ impl Node {
             rollback_detector: rollback_detector.clone(),
             shared_store_cut: SharedStoreCut::default(),
             answer_quota: Arc::new(AnswerQuota::new(settings.kept_answer_bytes(), settings.retention)),
+            job_limits: JobLimits { time: settings.max_job_time, cpu: settings.max_job_cpu },
             inline_result_bytes: settings.inline_results.as_u64(),
             shared_scan_bytes: settings.shared_scan_bytes(),
             lifecycle: lifecycle.clone(),

@@ -64,15 +64,16 @@ impl Router {
                 }
             }
             PeerRequest::Pull(pull) => self.spawn(self.workers.clone().serve_pull(job, from, pull, call)),
-            PeerRequest::PartialResult { reduce_task, seq, room_bytes } => {
+            PeerRequest::PartialResult { reduce_task, seq, room_bytes, used } => {
+                self.coordinators.tell(job, CoordinatorInput::Usage(from, used));
                 let (registry, room) = (self.coordinators.clone(), (room_bytes, self.workers.memory_bytes()));
                 self.spawn(coordinator::receive_partial_result(registry, job, reduce_task, seq, room, call))
             }
             PeerRequest::FollowFor(coordinator) => {
                 self.spawn(follow::forward_updates(self.exchange.clone(), job, coordinator, call))
             }
-            PeerRequest::Submit { user } => {
-                self.spawn(spreading::serve_submit(self.submitter.clone(), job, user, call))
+            PeerRequest::Submit { user, is_administrator } => {
+                self.spawn(spreading::serve_submit(self.submitter.clone(), job, (user, is_administrator), call))
             }
             PeerRequest::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
             PeerRequest::Drain => {

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_compute::budget;
+use firstlight_model::access::Viewer;
 use firstlight_model::api::{RESUBMITS_MAX, Submission};
 use firstlight_model::saved::Session;
-use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, SqlEdition, Work, abridge, mix};
+use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, SourceCheck, SqlEdition, Work, abridge, mix};
 use firstlight_programs::schema_of_commands;
 use firstlight_sql::{self as sql, CatalogStatement, JoinedRows, Planned, Request, WindowCall};
 use firstlight_storage::objects;
@@ -28,9 +29,9 @@ use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;
 use crate::jobs::hosting::Hosting;
-use crate::jobs::joined;
 use crate::jobs::output::Outputs;
 use crate::jobs::report::table_report;
+use crate::jobs::{analysis, history, joined};
 use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::{ContinuousPlanner, WindowRequest};
 
@@ -88,7 +89,7 @@ impl Planner {
         session: &Session,
         sql: String,
     ) -> Result<sql::Description, Failure> {
-        let Translation { sql, .. } = self.translate(user, session, sql, &mut Options::default()).await?;
+        let sql = self.translate(user, session, sql, &mut Options::default()).await?.into_described();
         self.describe_query(user, session, sql).await
     }
 
@@ -157,7 +158,8 @@ impl Planner {
         mut options: Options,
         former: Option<&Plan>,
     ) -> Result<(Planned, Option<WindowRequest>), Failure> {
-        let Translation { sql, change } = self.translate(user, session, text.clone(), &mut options).await?;
+        let Translation { sql, change, explanation } =
+            self.translate(user, session, text.clone(), &mut options).await?;
         let mut request = self.request(user, sql, options)?;
         if let Some(former) = former {
             request.former_now = Some(former.now());
@@ -171,11 +173,20 @@ impl Planner {
         if !matches!(&planned.plan.work, Work::Sql(sql) if *sql == text) {
             planned.plan.statement = Some(abridge(text, LISTED_TEXT_BYTES_MAX));
         }
+        if explanation.is_some() {
+            if windows.is_some() {
+                let why =
+                    "Not supported: EXPLAIN ANALYZE of a query that never ends; run it, and see `firstlight progress`";
+                return Err(Failure::Permanent(why.to_owned()));
+            }
+            (planned.plan.explanation, planned.answer_schema) = (explanation, Some(analysis::schema()));
+        }
         if let Some(mut change) = change {
             share_quota(&mut change, self.catalog.saved_bytes_max, planned.plan.reducers);
             if planned.plan.options.output.is_some() {
                 planned.answer_schema = Some(table_report(&change, 0).schema());
             }
+            planned.plan.is_private |= !change.temporary.is_empty();
             planned.plan.change = Some(Box::new(change));
         }
         Ok((planned, windows))
@@ -190,7 +201,7 @@ impl Planner {
         options: &mut Options,
     ) -> Result<Translation, Failure> {
         if !CatalogStatement::may_be(&sql) {
-            return Ok(Translation { sql, change: None });
+            return Ok(Translation { sql, change: None, explanation: None });
         }
         let Planner { catalog, records, pool, .. } = self;
         Box::pin(Translator { planner: self, catalog, records, pool, user, session }.translate(sql, options)).await
@@ -206,7 +217,8 @@ impl Planner {
             statement.unless_quarantined(&self.records, copying).await?;
         }
         // Windows are final, so no check may be left for later.
-        self.catalog.confirm(plan).await.map(drop)
+        self.catalog.confirm(plan, SourceCheck::Pending).await?;
+        self.catalog.confirm(plan, SourceCheck::BesideScan).await
     }
 
     /// What a planner needs to know of a submit, and of the cluster.
@@ -276,6 +288,18 @@ impl Planner {
             let mut script = Request { sql, ..request.clone() };
             if views.iter().any(|(_, view)| sql::may_read_the_clock(&view.sql)) {
                 script.submitted = self.continuous.cluster_clock.date().await?;
+            }
+            if names.iter().any(|name| name == sql::SYSTEM_JOBS) {
+                if window_call.is_some() {
+                    return Err(Failure::Permanent(
+                        "Not supported: a continuous query that joins system.jobs".to_owned(),
+                    ));
+                }
+                let viewer = Viewer { user: &request.user, is_administrator: session.is_administrator };
+                latest.add_private(
+                    sql::SYSTEM_JOBS,
+                    Box::pin(history::table(&self.records, &self.catalog, viewer)).await?,
+                );
             }
             self.catalog.add_id_samples(&mut latest, &script.sql).await;
             self.continuous.add_tables(&script, &names, &mut latest.tables).await.map(|()| (script, latest))

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use firstlight_model::{Cut, Label, NodeId, Span};
 
-use super::lanes::{LanePlacer, Reluctance};
+use super::lanes::{LanePlacer, Reluctance, cell_size};
 use super::placement::{assign_again, assign_first, assign_to_sequencers, has_few_reducers, whole_maps};
 use super::writer::StateWriter;
 use crate::health::peers::{NARROW_NODES_MAX, Peers};
@@ -82,7 +82,8 @@ pub(super) fn withdraw_for_new_nodes(
 }
 
 /// Gives out the chunks before `end` that are neither committed nor in an unspeculated map task. Those that lie past a
-/// horizon in the sample go only to nodes that are in the job already, and only if it `maps_ahead`.
+/// horizon in the sample go only to nodes that are in the job already, and only if it `maps_ahead`. A scan that `is_brief` gives
+/// a node one task for its lanes and its blocks, so that it sends once.
 pub(super) fn assign_unassigned(
     spec: &JobSpec,
     end: &Cut,
@@ -90,6 +91,7 @@ pub(super) fn assign_unassigned(
     peers: &Peers,
     trusted: &[NodeId],
     maps_ahead: bool,
+    is_brief: bool,
 ) {
     let state = writer.state();
     // By the invariant, counting is enough to tell whether anything is left out.
@@ -105,7 +107,8 @@ pub(super) fn assign_unassigned(
     let levels = spec.scan.levels().iter().take_while(|level| level.ranks.start < limit);
     let (due, later): (Vec<_>, Vec<_>) = levels.partition(|level| horizon.is_none_or(|it| level.ranks.end <= it));
     // Each reducer of a wide round takes in a slice from every mapper, and its coordinator a report. That is work enough.
-    let is_wide = due.last().is_some_and(|level| level.maps.len() > NARROW_NODES_MAX) && peers.is_in_large_cluster();
+    let width = due.last().map_or(0, |level| cell_size(&spec.scan, level, &roster));
+    let is_wide = width as usize > NARROW_NODES_MAX && peers.is_in_large_cluster();
     let spares_reducers = is_wide && has_few_reducers(spec, roster.len());
     let reducers = state.reduce_tasks.iter().map(|task| task.node).filter(|_| spares_reducers);
     let spared = BTreeSet::from_iter(reducers.chain(is_wide.then_some(peers.me())));
@@ -115,7 +118,7 @@ pub(super) fn assign_unassigned(
     // A node sends once for all the levels that are due. Each later level is a task of its own, so that a cut can take
     // the levels that the next horizon turns out to need, and leave the rest.
     let mut sample_tasks = BTreeMap::<(Option<u32>, NodeId), Vec<Span>>::new();
-    let mut placer = LanePlacer::new(peers.me(), &roster, trusted);
+    let mut placer = LanePlacer::new(peers.me(), &roster, trusted).for_chunks_of(mean_chunk_time(peers));
     for level in due.into_iter().rev().chain(later) {
         let rest_of = |map| Span { map, start: state.commit.cut.prefix(map), end: end.prefix(map) };
         let unassigned = level.maps.clone().map(rest_of).collect::<Label>().minus(&assigned);
@@ -127,24 +130,41 @@ pub(super) fn assign_unassigned(
             }
         }
     }
-    add(spec, writer, sample_tasks.into_iter().map(|((_, node), spans)| (node, spans.into())).collect(), 0);
 
+    let mut own_tasks = Vec::new();
     if horizon.is_none() || limit > spec.scan.sample_len() && trusted.iter().all(|node| in_job.contains(node)) {
-        assign_own_blocks(spec, end, &assigned, writer, trusted);
+        own_tasks = place_own_blocks(spec, end, &assigned, writer, trusted);
     }
+    if is_brief && horizon.is_none() {
+        for (node, blocks) in own_tasks.drain(..) {
+            sample_tasks.entry((None, node)).or_default().extend(blocks.spans());
+        }
+    }
+    let sample_tasks = sample_tasks.into_iter().map(|((_, node), spans)| (node, spans.into()));
+    add(spec, writer, sample_tasks.chain(own_tasks).collect(), 0);
 }
 
-fn assign_own_blocks(spec: &JobSpec, end: &Cut, assigned: &Label, writer: &mut StateWriter, trusted: &[NodeId]) {
+fn mean_chunk_time(peers: &Peers) -> Duration {
+    let chunks: u64 = peers.reports().map(|(_, report)| report.chunks_mapped).sum();
+    peers.reports().map(|(_, report)| report.chunk_time).sum::<Duration>().div_f64(chunks.max(1) as f64)
+}
+
+fn place_own_blocks(
+    spec: &JobSpec,
+    end: &Cut,
+    assigned: &Label,
+    writer: &mut StateWriter,
+    trusted: &[NodeId],
+) -> Vec<(NodeId, Label)> {
     // A stream may have gained partitions since its job was planned.
     let maps = if spec.continuous.is_some() { end.prefixes().len() as u32 } else { spec.scan.own_maps() };
     let state = writer.edit_deferred();
     let unassigned = end.label().intersection(&whole_maps(maps)).minus(&state.commit.cut.label()).minus(assigned);
-    let by_node = match (&spec.continuous, std::mem::replace(&mut state.is_table_placed, true)) {
+    match (&spec.continuous, std::mem::replace(&mut state.is_table_placed, true)) {
         (Some(continuous), _) => assign_to_sequencers(&unassigned, maps, trusted, continuous.stream),
         (None, false) => assign_first(&unassigned, &spec.scan, trusted),
         (None, true) => assign_again(&unassigned, &spec.scan, trusted),
-    };
-    add(spec, writer, by_node, 0);
+    }
 }
 
 /// Adds map tasks that advance the cut. `attempt` counts the stragglers that had these chunks before.

@@ -194,6 +194,11 @@ impl Coordinator {
         self.peers.watched()
     }
 
+    /// Whether the job has so many nodes that their reports had better be handled in batches.
+    pub fn is_wide(&self) -> bool {
+        self.peers.is_wide()
+    }
+
     /// A worker's report has arrived.
     pub fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
         self.peers.on_report(now, from, report);
@@ -451,7 +456,8 @@ impl Coordinator {
             writer.edit().reduce_tasks =
                 placement::first_reduce_tasks(spec, peers.me(), &trusted, |node| peers.health().load(node));
         }
-        let why = |task: &ReduceTask| is_distrusted(task.node).then(|| peers.reason_against(now, task.node));
+        let loses_reducers = |node| is_distrusted(node) && !peers.keeps_reducers(now, node);
+        let why = |task: &ReduceTask| loses_reducers(task.node).then(|| peers.reason_against(now, task.node));
         recovery.move_reduce_tasks(now, writer, peers, &trusted, why);
         let mappers = writer.state().map_tasks.iter().map(|task| task.node);
         for node in mappers.filter(|&node| is_distrusted(node)).collect::<BTreeSet<_>>() {
@@ -468,7 +474,8 @@ impl Coordinator {
         // Give out whatever now has no task.
         // On a large cluster the next levels belong on more nodes, and sending them early would delay this round's parcels.
         let maps_ahead = !self.cuts.awaits_levels(now, writer.state(), peers, &self.ramp_up);
-        map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted, maps_ahead);
+        let is_brief = self.admission.ends_before_a_refresh() && peers.is_in_large_cluster();
+        map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted, maps_ahead, is_brief);
         self.recomputes.poll(now, spec, writer, peers, recovery, &trusted);
         if self.ramp_up.opens_on_large_cluster(writer.state(), peers) {
             self.lane_races.poll(now, spec, writer, peers, &trusted, &self.ramp_up);

@@ -167,6 +167,22 @@ fn only_a_standing_crowd_of_openings_swamps_a_node_and_never_for_a_user_with_one
 }
 
 #[test]
+fn a_standing_queue_of_many_users_openings_refuses_everyone_until_it_is_short() {
+    let users = Vec::from_iter((0..80).map(|user| format!("user {user}")));
+    let mut queue = busy_with(&Vec::from_iter(users.iter().map(|user| (user.as_str(), mapping(Opening)))));
+    let set_class = |queue: &mut RunQueue<()>, first, class| {
+        (first..80).for_each(|job| queue.set_demand(JobId(job), mapping(class)));
+        shares::<1>(queue, 100);
+        queue.is_swamped_by("ann")
+    };
+    shares::<1>(&mut queue, 4000);
+    assert!(!queue.is_swamped_by("ann"), "a rush is not refused");
+    shares::<1>(&mut queue, 4000);
+    assert_eq!([80, 16, 15, 0].map(|first| set_class(&mut queue, first, Finishing)), [true, true, false, false]);
+    assert!(!set_class(&mut queue, 0, Opening), "nor is a rush beside the scans that the last one left");
+}
+
+#[test]
 fn a_swamped_node_takes_a_large_job_only_while_it_has_few() {
     let mut queue = busy_with(&[("bob", mapping(Opening)); 80]);
     let refuses_with = |queue: &mut RunQueue<()>, count, class| {
@@ -245,6 +261,14 @@ fn finishing_jobs_share_time_equally_and_one_that_was_idle_has_saved_up_nothing(
     shares::<2>(&mut queue, 5000);
     queue.set_demand(JobId(1), mapping(Finishing));
     assert_eq!(shares_costing(&mut queue, 20_000, |job| [CHUNK, 10 * CHUNK][job]), [50, 50]);
+}
+
+#[test]
+fn brief_finishing_jobs_go_one_after_another_and_leave_a_quarter_to_equal_turns() {
+    let finishing = |ms| ("ann", Demand { forecast: Duration::from_millis(ms), ..mapping(Finishing) });
+    let mut queue = busy_with(&[finishing(60_000), finishing(400), finishing(400)]);
+    let shares = shares(&mut queue, 400);
+    assert!(matches!(shares, [10..=15, 74..=78, 10..=15]), "{shares:?}");
 }
 
 fn next_task(item: Option<WorkItem<&'static str>>) -> Option<&'static str> {

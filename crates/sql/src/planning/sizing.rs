@@ -277,6 +277,8 @@ pub(crate) fn base_plan(
         statement: None,
         change: None,
         constants: Vec::new(),
+        is_private: false,
+        explanation: None,
     }
 }
 

@@ -11,10 +11,11 @@ use std::time::Duration;
 use firstlight_gate::{Gate, Priority, Settings, Statistics};
 use firstlight_model::Failure;
 use hadoop_native::config::Configuration;
-use hdfs_native_object_store::HdfsObjectStoreBuilder;
+use hdfs_native::ClientBuilder;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
+use super::hdfs::Hdfs;
 use super::name_node::NameNodes;
 use super::{Address, RUNTIME, s3, with_urgency};
 
@@ -48,8 +49,8 @@ impl StoreClient {
             }
             "hdfs" => {
                 let _runtime = RUNTIME.enter();
-                let builder = HdfsObjectStoreBuilder::new().with_url(&url).with_io_runtime(RUNTIME.handle().clone());
-                let store = Arc::new(builder.build()?);
+                let builder = ClientBuilder::new().with_url(&url).with_io_runtime(RUNTIME.handle().clone());
+                let store = Arc::new(Hdfs::new(builder.build()?));
                 (store, Some(NameNodes::of(authority, Configuration::new(None, None)?)?), new_gate(1))
             }
             _ => return Err("give a full path, s3://BUCKET/PATH or hdfs://NAMENODE/PATH".into()),
@@ -79,26 +80,24 @@ pub(super) fn new_gate(servers: usize) -> Gate {
     })
 }
 
-/// One client for each gate: each HDFS has its own, and all of S3's buckets share one.
-fn one_client_per_gate() -> Vec<Arc<StoreClient>> {
-    let mut clients = Vec::from_iter(CLIENTS.lock().values().cloned());
-    clients.dedup_by(|one, other| !one.has_folders() && !other.has_folders());
-    clients
+/// Each HDFS, and each of S3's buckets, has a client with a gate of its own.
+fn all_clients() -> Vec<Arc<StoreClient>> {
+    CLIENTS.lock().values().cloned().collect()
 }
 
 /// The state of the gate before each store that this process has used.
 pub fn gate_statistics() -> Vec<Statistics> {
-    one_client_per_gate().iter().map(|client| client.gate.statistics()).collect()
+    all_clients().iter().map(|client| client.gate.statistics()).collect()
 }
 
 /// Whether any store is away, or requests for one are being held back. Optional requests are then better left out.
 pub fn is_backed_up() -> bool {
-    one_client_per_gate().iter().any(|client| client.gate.is_away() || client.gate.statistics().waiting > 0)
+    all_clients().iter().any(|client| client.gate.is_away() || client.gate.statistics().waiting > 0)
 }
 
 /// The URLs of the stores that requests are waiting for, and that answer none of them or have locked this node out.
 pub fn unanswering_stores() -> Vec<String> {
-    let clients = one_client_per_gate().into_iter();
+    let clients = all_clients().into_iter();
     clients
         .filter(|it| it.gate.is_away() && !it.gate.is_idle() || it.is_locked_out())
         .map(|client| client.url.clone())

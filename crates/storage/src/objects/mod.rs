@@ -8,6 +8,7 @@
 
 mod cache;
 mod clients;
+mod hdfs;
 mod listing;
 mod name_node;
 mod refusal;
@@ -27,7 +28,8 @@ use futures::{StreamExt, TryFutureExt, stream};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt};
 
-pub use self::cache::DiskCache;
+pub(crate) use self::cache::RangeKey;
+pub use self::cache::{CacheSize, DiskCache};
 use self::clients::StoreClient;
 pub use self::clients::{gate_statistics, is_backed_up, probe, unanswering_stores};
 pub(crate) use self::name_node::Stamp;
@@ -40,7 +42,7 @@ pub(crate) use self::tasks::{
 pub use self::tasks::{set_wait_check, with_urgency};
 pub use self::upload::Upload;
 pub(crate) use self::version::without_waiting_for_outages;
-pub(crate) use self::version::{ObjectVersion, fingerprint_of, is_open_on_hdfs, with_stamp};
+pub(crate) use self::version::{ObjectVersion, bytes_in, fingerprint_of, is_open_on_hdfs, with_stamp};
 
 /// A whole object is read in pieces of this size, each of which can be retried by itself.
 const PIECE_BYTES: u64 = 4 << 20;
@@ -123,7 +125,14 @@ impl Address {
 
     /// The object's metadata, or `None` if it does not exist.
     pub(crate) async fn head(&self) -> Result<Option<ObjectMeta>, Failure> {
-        let head = || async { found(self.store().head(&self.key).await).map_err(|it| self.failure("read", it)) };
+        let head = || async {
+            let outcome = found(self.store().head(&self.key).await);
+            // S3's reply to a HEAD has no body, which alone tells a revoked key from a forbidden object.
+            if !self.has_folders() && outcome.as_ref().is_err_and(|it| Refusal::behind(it) == Some(Refusal::Denied)) {
+                _ = self.store().get_range(&self.key, 0..1).await;
+            }
+            outcome.map_err(|error| self.failure("read", error))
+        };
         self.read_request(0, head).await
     }
 
@@ -230,6 +239,11 @@ impl fmt::Debug for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
+}
+
+/// Whether the store will never take a request of this form.
+pub(crate) fn is_unsupported(error: &Error) -> bool {
+    Refusal::behind(error) == Some(Refusal::Unacceptable)
 }
 
 /// `None` for an object that does not exist.
