@@ -5,9 +5,9 @@
 | Lost data | 78 | 2 |
 | Wrong answers | 332 | 14 |
 | Crashes and hangs | 78 | 16 |
-| Security | 30 | 3 |
-| Other broken promises | 187 | 62 |
-| **All** | 705 | 97 |
+| Security | 30 | 4 |
+| Other broken promises | 187 | 64 |
+| **All** | 705 | 100 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -568,6 +568,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One user can take every place for a job by submitting to each node in turn](security-jobs-counted-per-node.md) | fixed | security 18 |
 | [An analyst can read the answer to another's query of a temporary table](security-jobs-show-temporary-tables.md) | fixed | new, in `3d0ee349` |
 | [An unread `SELECT` stores many times its table](security-large-results-fill-the-store.md) | fixed | security 17 |
+| [`SHOW CREATE VIEW` and `DESCRIBE` show a temporary relation to other analysts](security-listings-show-temporary-relations.md) | **open** | new, in `0bbefb63` |
 | [An output with a very long path holds a thread for many minutes](security-long-output-paths.md) | fixed | new |
 | [One analyst's long queries fill etcd, and break the list of jobs](security-long-queries-fill-etcd.md) | fixed | security 13, protocol 6 |
 | [One analyst's unread answers can fill the shared store](security-no-quota-on-stored-bytes.md) | fixed | security 17 |
@@ -802,8 +803,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [On HDFS, a closed folder that is no part of a table fails all its queries](tables-hdfs-private-folder-fails-a-table.md) | **open** | new |
 | [A query that returns DuckDB's infinite date fails](tables-infinite-date.md) | fixed | tables 30 |
 | [A large row group with no counts of its pages is one block, and plain queries run out of memory](tables-large-row-group-is-one-block.md) | **open** | new, in `6bb287f8` |
+| [A column that was just added to a table of over 1,000 files is refused](tables-large-table-lacks-a-new-column.md) | **open** | new, in `0bbefb63` |
 | [Text that mixes local times and instants is refused even in UTC](tables-mixed-times-refused-in-utc.md) | fixed | new |
 | [`table add` no longer frees a table from a file that stays open](tables-open-file-cannot-be-added-again.md) | fixed | new, and never released |
+| [After a compaction's inputs are deleted, queries are still told to wait for that](tables-overlap-outlasts-its-inputs.md) | **open** | new, in `0bbefb63` |
 | [A plain record is refused as a header or as totals](tables-plain-records-are-doubted.md) | fixed | new, in no release |
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
 | [Python cannot print a large answer that has a date after the year 9999](tables-python-distant-dates-printed.md) | fixed | new |

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 import firstlight
+from support.bugs import control, known_bug
 from support.cluster import running_cluster
 from support.events import final
 from support.files import FIRSTLIGHT, SMALL, folder_of
@@ -96,3 +97,24 @@ def test_a_new_coordinator_does_not_fail_a_job_for_a_later_load(tmp_path):
             append(1)
             kill(first.pid)
         assert final(list(second.api.watch(job)))["rows"] == [{"n": LARGE}]
+
+
+def add_delta_and_then_a_column(cluster, folder, files: int) -> None:
+    deltalake.write_deltalake(folder, pa.table({"n": [1] * files, "bay": range(files)}), partition_by=["bay"])
+    cluster.add_table("t", folder, reset=True)
+    deltalake.write_deltalake(folder, pa.table({"n": [1], "bay": [-1], "kg": [7]}), mode="append", schema_mode="merge")
+
+
+@known_bug("tables-large-table-lacks-a-new-column", match="No field named kg")
+@pytest.mark.parametrize("files", [control(3), LARGE])
+def test_a_column_that_has_just_been_committed_can_be_named(cluster, tmp_path, files):
+    add_delta_and_then_a_column(cluster, tmp_path, files)
+    assert exact(cluster, "SELECT max(kg) AS kg FROM t") == [{"kg": 7}]
+
+
+@known_bug("tables-large-table-lacks-a-new-column", psycopg.errors.FeatureNotSupported, "cached plan")
+@pytest.mark.parametrize("files", [control(3), LARGE])
+def test_a_statement_that_was_never_prepared_gets_a_new_column(cluster, tmp_path, files):
+    add_delta_and_then_a_column(cluster, tmp_path, files)
+    with psycopg.connect(cluster.nodes[-1].postgres, password=cluster.api.token, autocommit=True) as connection:
+        assert 7 in connection.execute("SELECT * FROM t WHERE bay = -1").fetchone()

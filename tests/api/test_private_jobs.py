@@ -1,11 +1,13 @@
 """A job that uses a relation which only its session can read is hidden from other analysts, on every route."""
 
+import re
 from dataclasses import replace
 
 import psycopg
 import pytest
 
 from support.api import Api, RefusedError
+from support.bugs import control, known_bug
 from support.cluster import running_cluster
 from support.events import final
 
@@ -55,3 +57,23 @@ def test_only_its_user_and_administrators_see_a_job_of_a_sessions_own_relation(c
                     other.text(method, f"/v1/jobs/{job}{route}")
         assert query in [job["job"] for job in own if job["private"]]
         session.execute("ROLLBACK")
+
+
+@known_bug("security-listings-show-temporary-relations", match="shown to another user")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        control("SELECT * FROM payroll"),
+        pytest.param("SHOW CREATE VIEW payroll", id="show"),
+        pytest.param("DESCRIBE payroll", id="describe"),
+        pytest.param(f"CREATE TEMPORARY TABLE IF NOT EXISTS payroll AS {PAYROLL}", id="kept"),
+    ],
+)
+def test_no_statement_shows_a_temporary_view_to_another_user(cluster, request, statement):
+    user = f"finance_{request.node.callspec.id}"
+    owner, other = holder(cluster, user, "analyst"), holder(cluster, "intern", "analyst")
+    with psycopg.connect(cluster.nodes[1].postgres, password=owner.token, autocommit=True) as session:
+        session.execute(f"CREATE TEMPORARY VIEW payroll AS {PAYROLL}")
+        session.execute(statement)
+    seen = [(job["sql"], final(list(other.watch(job["job"])))["rows"]) for job in jobs_of(user, other)]
+    assert not re.search(r"\bpay\b", str(seen)), f"shown to another user: {seen}"

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pytest
 
+from support.bugs import control, known_bug
 from support.cluster import running_cluster
 from support.compacting import Folder
 from support.files import FIRSTLIGHT, SMALL
@@ -50,3 +51,18 @@ def test_a_compaction_is_refused_until_its_last_input_is_gone(cluster, tmp_path)
         assert "m.parquet" in ending(cluster, "FROM t")["message"]
         folder.delete(name)
     folder.check()
+
+
+@known_bug("tables-overlap-outlasts-its-inputs", match="Wait for one side to be deleted")
+@pytest.mark.parametrize("follow_removals", [control(True), False])
+def test_nobody_is_told_to_wait_for_a_deletion_that_has_happened(cluster, tmp_path, follow_removals):
+    inputs = {"east.parquet": range(1000), "west.parquet": range(1000, 2000)}
+    for name, customers in inputs.items():
+        write(tmp_path, name, fees(customers))
+    cluster.add_table("t", tmp_path, overlaps="refuse", follow_removals=follow_removals, reset=True)
+    write(tmp_path, "all.parquet", fees(range(2000)))
+    assert "all.parquet" in ending(cluster, FEES)["message"]
+    for name in inputs:
+        (tmp_path / name).unlink()
+    last = ending(cluster, FEES)
+    assert last.get("rows") == [{"fees": 20_000}] or "--follow-removals" in last["message"], last["message"]
