@@ -13,7 +13,7 @@ from support.events import final
 from support.files import FIRSTLIGHT, SMALL, folder_of
 from support.landing import exact
 from support.pause_points import held_in_scan
-from support.processes import kill, wait_until
+from support.processes import freeze, kill, wait_until
 
 SUM = "SELECT sum(n)::BIGINT AS n FROM t"
 #: So many files are too many to check before a job starts.
@@ -77,6 +77,28 @@ def test_what_comes_of_a_table_that_may_be_old_says_so(cluster, tmp_path):
     assert exact(cluster, "FROM kept") == [{"n": LARGE}]
     with pytest.warns(UserWarning, match="t is read as of"):
         firstlight.connect(cluster.folder).sql(SUM).exact()
+
+
+def test_exact_answers_do_not_rewrite_the_entry_that_every_node_watches(cluster, tmp_path):
+    add_folder(cluster, tmp_path)
+    stored_times = set()
+    for node in cluster.nodes * 3:
+        assert final(node.api.run(SUM))["rows"] == [{"n": LARGE}]
+        stored_times.add(node.api.json("GET", "/v1/tables/t")["source"]["as_of"])
+    # A periodic check may fall among them.
+    assert len(stored_times) <= 2
+
+
+def test_a_load_is_found_while_the_first_member_is_frozen(tmp_path):
+    with running_cluster(FIRSTLIGHT, tmp_path, nodes=3, **SMALL) as cluster:
+        append, (first, _, last) = add_folder(cluster, tmp_path / "files"), cluster.nodes
+        freeze(first.pid)
+        try:
+            append(1)
+            assert last.api.run(SUM)[-1]["resubmit"]
+            assert final(last.api.run(SUM))["rows"] == [{"n": LARGE + 1}]
+        finally:
+            kill(first.pid)
 
 
 def job_state_writes(node) -> float:

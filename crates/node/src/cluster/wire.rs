@@ -69,6 +69,8 @@ pub(crate) enum PeerRequest {
     IndexBlob { name: String },
     /// The caller sends this blob, which it has just stored. The call ends once the receiver has it.
     NewIndexBlob { name: String },
+    /// The receiver is to compare this table with its source. The reply is an [`ACKNOWLEDGEMENT`], once the entry is current.
+    CheckTable { name: String },
     /// The reply is the receiver's wall clock.
     Time,
     /// The reply is the receiver's load, and the memory and disk that this job takes there.

@@ -10,7 +10,7 @@ use firstlight_storage::streams::Streams;
 use firstlight_transport::{Exchange, Incoming};
 use tokio::sync::mpsc;
 
-use crate::cluster::catalog::IndexRelay;
+use crate::cluster::catalog::Catalog;
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, PeerRequest, decode, encode};
@@ -32,7 +32,7 @@ pub(super) struct Router {
     pub(super) waitlist: Arc<WaitlistDriver>,
     pub(super) monitor: Arc<Monitor>,
     pub(super) streams: Arc<Streams>,
-    pub(super) index_relay: Arc<IndexRelay>,
+    pub(super) catalog: Arc<Catalog>,
     pub(super) health: Arc<HealthMonitor>,
     pub(super) exchange: Exchange,
     pub(super) lifecycle: Lifecycle,
@@ -87,8 +87,9 @@ impl Router {
                 self.spawn(relay::read_for_peer(self.streams.clone(), name, wants_heads, call))
             }
             PeerRequest::ProbeStore { url, within } => self.spawn(store_watch::probe_for_peer(url, within, call)),
-            PeerRequest::IndexBlob { name } => self.spawn(self.index_relay.clone().serve(name, call)),
-            PeerRequest::NewIndexBlob { name } => self.spawn(self.index_relay.clone().receive(name, call)),
+            PeerRequest::IndexBlob { name } => self.spawn(self.catalog.relay.clone().serve(name, call)),
+            PeerRequest::NewIndexBlob { name } => self.spawn(self.catalog.relay.clone().receive(name, call)),
+            PeerRequest::CheckTable { name } => self.spawn(self.catalog.clone().serve_check(name, call)),
             PeerRequest::Time => self.spawn(clock::tell_time(call)),
             PeerRequest::Follow => self.spawn(coordinator::serve_follower(self.coordinators.clone(), job, call)),
         }

@@ -144,7 +144,7 @@ impl Wiring {
             takeover: takeover.clone(),
             waitlist: runner.waitlist.clone(),
             monitor: monitor.clone(),
-            index_relay: self.catalog.relay.clone(),
+            catalog: self.catalog.clone(),
             streams: self.streams.clone(),
             health: self.health.clone(),
             exchange: self.exchange.clone(),

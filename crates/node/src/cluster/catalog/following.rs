@@ -1,7 +1,7 @@
 //! Compares a table with its source, and publishes a new version if they differ.
 //!
-//! A small table is checked by whichever node plans a query of it. A larger one is checked only by the first member,
-//! which other nodes ask through the table's entry, unless a poll of its log shows that nothing has changed.
+//! A small table is checked by whichever node plans a query of it. A larger one is checked by the first member,
+//! which other nodes [ask](super::check_requests), unless a poll of its log shows that nothing has changed.
 //!
 //! Invariant: a version is published only if the entry still has the version that was read before the source was listed.
 //! So however many nodes check at once, or freeze while they do, a table never goes back to an earlier state.
@@ -15,9 +15,11 @@ use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_storage::meta::Put;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::tables::{SnapshotSource, SourceState, Table};
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, stream};
 use quick_cache::sync::Cache;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::names::saved_id_in;
 use super::sample_record::SampleRecord;
@@ -31,9 +33,8 @@ const POLL_WAIT_MAX: Duration = Duration::from_secs(2);
 /// How often a check that somebody waits for looks whether its store is away.
 const OUTAGE_POLL: Duration = Duration::from_millis(50);
 
-/// A node that waits for the first member's check reads the entry with exponential backoff between these two pauses.
-const WAIT_POLL_MIN: Duration = Duration::from_millis(20);
-const WAIT_POLL_MAX: Duration = Duration::from_millis(500);
+/// Each check of a large table may hold a large index.
+const REQUESTED_CHECKS_AT_ONCE: usize = 8;
 
 const REMEMBERED_POLLS: usize = 1024;
 const POLLS_AT_ONCE: usize = 32;
@@ -46,6 +47,7 @@ pub(super) struct Checks {
     refreshes: SingleFlight<Option<CatalogEntry>>,
     /// By the table's name, the checks that this node has asked the first member for.
     requests: SingleFlight<Option<CatalogEntry>>,
+    requested_places: Semaphore,
     /// When this node last found each version to be current. Storing that would take a write for every query.
     last_current: Cache<TableVersion, DateTime<Utc>>,
 }
@@ -54,7 +56,7 @@ impl Default for Checks {
     fn default() -> Self {
         let last_current = Cache::new(REMEMBERED_POLLS);
         let (polls, refreshes, requests) = Default::default();
-        Checks { polls, refreshes, requests, last_current }
+        Checks { polls, refreshes, requests, requested_places: Semaphore::new(REQUESTED_CHECKS_AT_ONCE), last_current }
     }
 }
 
@@ -158,7 +160,7 @@ impl Catalog {
             match poll.await.unwrap_or_else(|_| Err(silence_of(path))) {
                 Ok(state) if Some(state) == entry.source.state && !table.is_outdated() => Some(entry.clone()),
                 Err(failure) if failure.is_retryable() => return Ok(Checked::Unknown(failure)),
-                _ => unless_away(&*source, path, self.store.unless_away(self.refresh(name))).await?,
+                _ => unless_away(&*source, path, self.store.unless_away(self.refresh(name, false))).await?,
             }
         } else {
             match unless_away(&*source, path, self.check_large(name, &table, entry)).await {
@@ -195,7 +197,7 @@ impl Catalog {
             return Ok(Some(entry.clone()));
         }
         let (this, table) = (self.clone(), name.to_owned());
-        let request = async move { this.ask_first_member(&table).await };
+        let request = async move { this.request_check(&table).await };
         self.store.unless_away(self.checks.requests.run(name, request.boxed())).await
     }
 
@@ -207,33 +209,18 @@ impl Catalog {
         }
     }
 
-    /// Has the first member check a table out of turn, and waits until it has.
-    async fn ask_first_member(&self, name: &str) -> Result<Option<CatalogEntry>, Failure> {
-        let ticket = loop {
-            let Some((version, mut entry)) = self.stored_entry(name).await? else { return Ok(None) };
-            entry.source.checks_wanted += 1;
-            if self.swap_entry(name, Some(version), &entry).await? != Put::Conflict {
-                break entry.source.checks_wanted;
-            }
-        };
-        let mut pause = WAIT_POLL_MIN;
-        loop {
-            sleep(pause).await;
-            pause = (pause * 2).min(WAIT_POLL_MAX);
-            match self.entry(name).await? {
-                // A table that is added again counts from zero.
-                Some(entry) if (entry.source.checks_done + 1..=entry.source.checks_wanted).contains(&ticket) => {}
-                checked => return Ok(checked),
-            }
-        }
-    }
-
-    /// Takes a snapshot of a table's source on this node, and records the outcome in the entry that it returns.
-    pub(super) async fn refresh(self: &Arc<Self>, name: &str) -> Result<Option<CatalogEntry>, Failure> {
+    /// Takes a snapshot of a table's source on this node, and records the outcome in the entry that it returns. It
+    /// `is_requested` if a node waits for this check of a large table.
+    pub(super) async fn refresh(
+        self: &Arc<Self>,
+        name: &str,
+        is_requested: bool,
+    ) -> Result<Option<CatalogEntry>, Failure> {
         let (this, table) = (self.clone(), name.to_owned());
         let refresh = async move {
+            let _place = OptionFuture::from(is_requested.then(|| this.checks.requested_places.acquire())).await;
             while let Some(former) = this.entry(&table).await? {
-                if let Some(entry) = this.refresh_from(&table, former).await? {
+                if let Some(entry) = this.refresh_from(&table, former, is_requested).await? {
                     return Ok(Some(entry));
                 }
             }
@@ -243,7 +230,12 @@ impl Catalog {
     }
 
     /// `None` if the `former` version has been replaced meanwhile, perhaps from a later listing than this one.
-    async fn refresh_from(&self, name: &str, former: CatalogEntry) -> Result<Option<CatalogEntry>, Failure> {
+    async fn refresh_from(
+        &self,
+        name: &str,
+        former: CatalogEntry,
+        is_requested: bool,
+    ) -> Result<Option<CatalogEntry>, Failure> {
         let (began, previous) = (Utc::now(), self.files_of(name, former.version).await?);
         let is_unchanged = self.is_log_unchanged(&previous, &former.source).await;
         let (occasion, key) = (former.source.occasion(), former.sample.and_then(|sample| sample.design.key));
@@ -263,7 +255,7 @@ impl Catalog {
         };
         let outcome = if is_unchanged { Ok(None) } else { run_blocking(snapshot).await.map(Some) };
         let has_changed = matches!(&outcome, Ok(Some((snapshot, _))) if snapshot.table.version() != former.version);
-        let changes_in_a_row = former.source.changes_after(has_changed);
+        let changes_in_a_row = former.source.changes_after(has_changed, is_requested);
         let (source, successor) = match outcome {
             Ok(None) => (former.source.confirmed(began), None),
             Ok(Some((snapshot, key))) => {
@@ -276,7 +268,7 @@ impl Catalog {
             Err(failure) if failure.is_retryable() => return Err(failure),
             Err(failure) => (former.source.with_failure(failure), None),
         };
-        // The entry also changes with the table's sample, and whenever a check is asked for.
+        // The entry also changes with the table's sample, and whenever an earlier release asks for a check.
         while let Some((version, stored)) = self.stored_entry(name).await?
             && stored.generation == former.generation
         {

@@ -63,6 +63,11 @@ impl IndexRelay {
         self.cluster.get_or_init(|| (membership, exchange));
     }
 
+    /// `None` until the node has joined.
+    pub(super) fn cluster(&self) -> Option<&(Membership, Exchange)> {
+        self.cluster.get()
+    }
+
     pub(super) fn store(&self) -> &SharedStore {
         &self.store
     }

@@ -10,13 +10,14 @@
 //! | `saved`, `directory`, `dropped` | stores the views and tables that users save, with their names and owners |
 //! | `saved_files` | seals and indexes the files of saved tables |
 //! | `following`, `source_record` | compares a table with its source, and publishes new versions |
-//! | `periodic_checks` | has one node do that for every table |
+//! | `periodic_checks`, `check_requests` | has one node do that for every table, and for every job |
 //! | `indexes`, `index_parts`, `index_relay`, `caches`, `preload`, `superseded` | stores, loads and caches versions |
 //! | `samples`, `sample_record`, `pinned_indexes` | records tables' samples |
 //! | `id_samples` | chooses a table's ids, and records their samples |
 
 mod adding;
 mod caches;
+mod check_requests;
 mod continuation;
 mod directory;
 mod dropped;
@@ -66,7 +67,7 @@ pub(crate) use self::following::Succession;
 use self::id_samples::IdSamples;
 pub(crate) use self::index_parts::INDEX_PARTS;
 use self::index_parts::IndexParts;
-pub(crate) use self::index_relay::IndexRelay;
+use self::index_relay::IndexRelay;
 use self::indexes::run_blocking;
 pub(crate) use self::indexes::{INDEXES, index_name};
 pub(crate) use self::lookup::LatestTables;

@@ -1,4 +1,4 @@
-//! Has the first member check every added table: once in its period, and whenever another node asks.
+//! Has the first member check every added table: once in its period, and whenever a node of an earlier release asks.
 //!
 //! It does no harm if two nodes act as the first member for a while, since every check's write is conditional.
 
@@ -80,7 +80,7 @@ impl Catalog {
                 if running.len() < places && is_due(source, latest.get(name)) {
                     latest.insert(name.clone(), LatestCheck::Running);
                     let (this, name) = (self.clone(), name.clone());
-                    running.push(async move { (name.clone(), this.refresh(&name).await) });
+                    running.push(async move { (name.clone(), this.refresh(&name, false).await) });
                 }
             }
         }

@@ -35,7 +35,8 @@ pub(super) struct SourceRecord {
     pub(super) loss: Option<String>,
     /// Why the latest check made no snapshot.
     pub(super) error: Option<String>,
-    /// How many checks have been asked for out of turn, and how many of those the latest check began after.
+    /// How many checks have been asked for out of turn, and how many of those the latest check began after. Only nodes of
+    /// earlier releases ask in this way.
     pub(super) checks_wanted: u64,
     pub(super) checks_done: u64,
     /// Drawn anew whenever a table is added, so that a late drop can tell it from the one that it was meant for.
@@ -95,13 +96,15 @@ impl SourceRecord {
         }
     }
 
-    /// Whether storing this in place of `stored` would tell anybody anything.
+    /// Whether storing this in place of `stored` would tell anybody anything. Every node hears of each write, so the time of a
+    /// check that every exact answer makes is stored only once a period.
     pub(super) fn is_news_after(&self, stored: &SourceRecord) -> bool {
-        let checked_at = if self.is_polled { stored.checked_at } else { self.checked_at };
+        let is_routine = self.options.check_every.is_none() && stored.age() < self.options.period();
+        let checked_at = if self.is_polled || is_routine { stored.checked_at } else { self.checked_at };
         SourceRecord { checked_at, ..self.clone() } != *stored
     }
 
-    /// Whether a node waits for the first member to check the table.
+    /// Whether a node of an earlier release waits for the first member to check the table.
     pub(super) fn is_check_wanted(&self) -> bool {
         self.checks_wanted > self.checks_done
     }
@@ -120,8 +123,8 @@ impl SourceRecord {
     }
 
     /// What [`SourceRecord::changes_in_a_row`] becomes after the next check.
-    pub(super) fn changes_after(&self, has_changed: bool) -> u8 {
-        let counts = self.is_check_wanted() && !self.is_polled;
+    pub(super) fn changes_after(&self, has_changed: bool, is_requested: bool) -> u8 {
+        let counts = is_requested && !self.is_polled;
         if has_changed { self.changes_in_a_row.saturating_add(counts.into()) } else { 0 }
     }
 
