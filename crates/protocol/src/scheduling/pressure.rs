@@ -30,6 +30,9 @@ const LARGE_JOBS_MAX: usize = 8;
 /// A node that has had openings to do for [`CROWD_STANDS_AFTER`] without a break keeps the openings of this many users, or of
 /// two for each thread. That leaves no thread idle, and bounds the wait of those that it takes.
 const OPENING_USERS_MAX: usize = 16;
+/// The openings of this many users for each thread are no rush, so the node does not wait to see whether their queue stands.
+/// It would take hundreds more meanwhile. See `journal/902-a-flood-is-no-rush.md`.
+const FLOOD_USERS: usize = 128;
 /// With fewer openings than this, the node has caught up.
 pub(super) const OPENINGS_CAUGHT_UP: usize = 2;
 
@@ -55,6 +58,13 @@ impl Pressure {
     /// The node has spent `time` on one work item, while at least so many jobs were opening.
     pub(super) fn count_openings(&mut self, time: Duration, openings: usize) {
         self.behind_for = if openings >= OPENINGS_CAUGHT_UP { self.behind_for + time } else { Duration::ZERO };
+    }
+
+    /// A job has arrived. These are the users of the narrow jobs that are opening.
+    pub(super) fn on_arrival(&mut self, threads: u32, opening_users: impl Iterator<Item = usize>) {
+        if BTreeSet::from_iter(opening_users).len() >= FLOOD_USERS * threads as usize {
+            (self.crowded_for, self.behind_for, self.opening_share) = (RECENT, RECENT, 1.0);
+        }
     }
 
     /// Whether one more job must be refused, whoever asks, given the users of those that are opening. Users are counted,

@@ -95,6 +95,10 @@ impl<E> RunQueue<E> {
         let user = *self.users.entry(user.to_owned()).or_insert(self.paid_at.len());
         self.paid_at.resize(self.users.len(), Duration::ZERO);
         self.jobs.entry(job).or_insert_with(|| JobEntry::new(user, self.threads, submitted, self.now));
+        // A wide job has little work here, and every node has it.
+        let is_counted = |it: &Demand| it.class == Class::Opening && it.width as usize <= NARROW_NODES_MAX;
+        let openings = self.jobs.values().filter(|entry| is_counted(&entry.demand));
+        self.pressure.on_arrival(self.threads, openings.map(|entry| entry.user));
     }
 
     /// Removes a job. Its queued tasks still run, if only to find that they have been cancelled.

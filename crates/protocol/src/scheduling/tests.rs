@@ -183,6 +183,23 @@ fn a_standing_queue_of_many_users_openings_refuses_everyone_until_it_is_short() 
 }
 
 #[test]
+fn more_users_than_any_rush_has_are_refused_at_once_until_the_queue_is_short() {
+    let users = Vec::from_iter((0..128).map(|user| format!("user {user}")));
+    let flooded_by = |count: usize, width| {
+        busy_with::<()>(&Vec::from_iter(users[..count].iter().map(|user| (user.as_str(), opening(0, width)))))
+    };
+    assert!(!flooded_by(127, 4).is_swamped_by("ann") && !flooded_by(128, 400).is_swamped_by("ann"));
+    assert!(!busy_with::<()>(&[("bob", opening(0, 4)); 200]).is_swamped_by("ann"), "one user shuts out nobody");
+    let mut queue = flooded_by(128, 4);
+    let refuses_with = |jobs| {
+        (jobs..128).for_each(|job| queue.unregister(JobId(job)));
+        shares::<1>(&mut queue, 100);
+        queue.is_swamped_by("ann")
+    };
+    assert_eq!([128, 16, 15].map(refuses_with), [true, true, false]);
+}
+
+#[test]
 fn a_swamped_node_takes_a_large_job_only_while_it_has_few() {
     let mut queue = busy_with(&[("bob", mapping(Opening)); 80]);
     let refuses_with = |queue: &mut RunQueue<()>, count, class| {
