@@ -44,6 +44,8 @@ pub(super) struct Machine {
     pub(super) thread: Thread,
     /// When a virtual machine will have handled the messages that it has now.
     network_free_at: Time,
+    /// When it will have fetched the other nodes' blocks that it has begun to.
+    pub(super) fetched_at: Time,
     pub(super) waitlist: Waitlist,
     pub(super) jobs: BTreeMap<JobId, JobOnNode>,
 }
@@ -57,6 +59,7 @@ impl Cluster {
             work_percent: if node.seat % 50 == 49 { 600 } else { rng.within(100..=200) },
             thread: Thread::new(),
             network_free_at: Time::ZERO,
+            fetched_at: Time::ZERO,
             waitlist: Waitlist::default(),
             jobs: BTreeMap::new(),
         };

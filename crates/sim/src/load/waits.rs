@@ -25,6 +25,8 @@ pub struct Waits {
     pub heavy_finished: u32,
     /// How many messages the nodes sent.
     pub messages: u64,
+    /// How many blocks the virtual machines fetched, to map them in another's place.
+    pub fetches: u64,
     /// How often jobs took or repeated a node's work, by their reason.
     pub verdicts: BTreeMap<Reason, u32>,
     /// The ticks, over all nodes, at which a job with small state was queued.
@@ -52,7 +54,16 @@ impl Waits {
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Waits {
-            usable, lookups, exact, refreshes, heavy_refreshes, exact_finished, heavy_finished, messages, ..
+            usable,
+            lookups,
+            exact,
+            refreshes,
+            heavy_refreshes,
+            exact_finished,
+            heavy_finished,
+            messages,
+            fetches,
+            ..
         } = self;
         let names = ["usable", "lookup", "exact", "refresh", "heavy's"];
         for (name, waits) in names.into_iter().zip([usable, lookups, exact, refreshes, heavy_refreshes]) {
@@ -63,7 +74,10 @@ impl fmt::Display for Waits {
                 waits.len()
             )?;
         }
-        writeln!(f, "finished: {exact_finished} exact, {heavy_finished} heavy; {messages} messages")?;
+        writeln!(
+            f,
+            "finished: {exact_finished} exact, {heavy_finished} heavy; {messages} messages; {fetches} fetches"
+        )?;
         let (idle, ticks) = (self.idle_ticks_while_queued, self.ticks_while_queued);
         writeln!(f, "idle while a light job was queued: {idle} of {ticks} ticks; verdicts: {:?}", self.verdicts)
     }

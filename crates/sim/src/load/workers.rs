@@ -1,6 +1,7 @@
 //! Drives each node's workers, and gives their work to its thread.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,10 @@ use crate::rng::millis;
 
 /// The time to compile a job's query on one node.
 const LOAD_TIME: Duration = millis(8);
+
+/// A virtual machine that maps another's block first waits so long for the store, and then decodes it.
+const FETCH_MS: RangeInclusive<u32> = 50..=250;
+const DECODE_TIME: Duration = millis(6);
 
 /// A merge of no more than this is a brief task.
 const BRIEF: Duration = millis(10);
@@ -41,7 +46,10 @@ impl Cluster {
         }
         let Some(job) = self.jobs.get(&id) else { return };
         let (question, user, reducers) = (job.question, job.user.to_string(), job.spec.reducers);
-        let worker = Worker::new(node, 1, job.spec.clone(), assignment);
+        let mut worker = Worker::new(node, 1, job.spec.clone(), assignment);
+        if self.load.is_virtual {
+            worker.on_remote_reads();
+        }
         self.machine(node)
             .jobs
             .insert(id, JobOnNode { worker, question, reducers, is_loaded: false, merged_chunks: BTreeMap::new() });
@@ -76,16 +84,32 @@ impl Cluster {
     }
 
     pub(super) fn start_chunk(&mut self, node: NodeId, id: JobId) -> Option<Work> {
-        let (load, machine) = (self.load, self.machine(node));
+        let (load, spec) = (self.load, self.jobs.get(&id).map(|job| job.spec.clone()));
+        let machine = self.machine(node);
         let job = machine.jobs.get_mut(&id)?;
         let started = job.worker.next_chunk(|_| ())?;
         machine.thread.queue.set_demand(id, job.worker.demand(true, false));
-        let takes = load.map_time(job.question, started.chunk);
+        let map = started.chunk.id.map;
+        let is_cold = load.is_virtual
+            && spec.is_some_and(|spec| map < spec.scan.own_maps() && spec.scan.seat_of(map) != Some(node.seat));
+        let takes = load.map_time(job.question, started.chunk) + DECODE_TIME * u32::from(is_cold);
         let bytes = if job.question == Question::Heavy { 2 << 20 } else { 16 << 10 };
         let outcome = ChunkOutcome { totals: ChunkTotals::default(), bytes, took: takes, repeats: None };
         Some(Work::chunk(id, takes, move |cluster| {
-            cluster.tell_worker(node, id, |worker, _| worker.on_mapped(started.parcel, Ok(outcome)));
+            let finish = move |cluster: &mut Cluster| {
+                cluster.tell_worker(node, id, |worker, _| worker.on_mapped(started.parcel, Ok(outcome)));
+            };
+            if is_cold { cluster.fetch(node, finish) } else { finish(cluster) }
         }))
+    }
+
+    /// A node fetches one block at a time, while its thread does other work.
+    fn fetch(&mut self, node: NodeId, then: impl FnOnce(&mut Cluster) + 'static) {
+        let (now, takes) = (self.now, millis(self.rng.within(FETCH_MS)));
+        let fetched_at = self.machine(node).fetched_at.max(now) + takes;
+        self.machine(node).fetched_at = fetched_at;
+        self.waits.fetches += 1;
+        self.after(fetched_at - now, then);
     }
 
     fn perform_for_worker(

@@ -34,8 +34,8 @@ pub struct Load {
     pub heavy_jobs: u32,
     /// Whether the sample's columns must be decoded at every read, as when jobs' state has emptied the cache.
     pub is_sample_cold: bool,
-    /// Whether the costs are those measured on 400 virtual machines: a scan is quick, and messages queue for the core. Analysts
-    /// then watch for some seconds after a usable estimate, as they did there.
+    /// Whether the costs are those measured on 400 virtual machines: a scan is quick, messages queue for the core, and a hedge
+    /// must fetch its blocks. Analysts then watch for some seconds after a usable estimate, as they did there.
     pub is_virtual: bool,
     /// How long questions arrive. Halfway through, every analyst asks at once.
     pub lasts: Duration,
