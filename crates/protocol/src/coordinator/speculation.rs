@@ -28,6 +28,9 @@ use crate::{JobSpec, JobState, MapPurpose, MapTask, MapTaskId, Phase, Reason, Re
 /// Map rates are measured with warm caches, and a speculative run starts cold. Ignoring that floods the object store.
 const COLD_CACHE_SLOWDOWN: u32 = 16;
 
+/// However brief a chunk, its block takes about this long to come from an object store. See `journal/901-hedges-that-fetch.md`.
+const FETCH_TIME: Duration = Duration::from_millis(150);
+
 /// A speculative run of more maps than this does not give each a task of its own, which bounds the job state.
 const SEPARATE_MAPS_MAX: usize = 64;
 
@@ -160,14 +163,20 @@ impl Speculation {
             // Within one period between reports, even a quick node may seem to have mapped nothing.
             let unexcused = waited.saturating_sub(REPORT_PERIOD * peers.health().stretch(task.node));
             let needed = peers.time_for(now, task.node, left.chunks).max(unexcused * left.chunks / (mapped + 1));
-            tasks.push((needed.saturating_sub(peers.health().timeouts().for_tail(attempt)), task));
+            tasks.push((needed.saturating_sub(peers.health().timeouts().for_tail(attempt)), waited, task));
         }
-        tasks.sort_by_key(|&(needed, _)| Reverse(needed));
+        tasks.sort_by_key(|&(needed, ..)| Reverse(needed));
         finished.sort_by_cached_key(|&node| Reverse(peers.time_for(now, node, 1)));
         let mut helped = Vec::new();
-        for (needed, task) in tasks {
+        for (needed, waited, task) in tasks {
             let helpers = finished.len().min(task.todo.spans().len());
-            if helpers > 0 && needed > 2 * time_afresh(task, peers, helpers, per_chunk) {
+            if helpers == 0 {
+                break;
+            }
+            // A busy node maps nothing of a brief scan and then all of it, so it is waited for as long as the fetch would take.
+            let reads_remotely = peers.report(task.node).is_some_and(|report| report.reads_remotely);
+            let fetching = FETCH_TIME * u32::from(reads_remotely) * task.todo.len().div_ceil(helpers as u64) as u32;
+            if waited >= fetching && needed > 2 * time_afresh(task, peers, helpers, per_chunk).max(fetching) {
                 helped.push((task.id, task.node, finished.split_off(finished.len() - helpers)));
             }
         }
