@@ -11,7 +11,7 @@ use firstlight_model::NodeId;
 use super::map_tasks::offers_of;
 use crate::health::peers::Peers;
 use crate::spec::RESERVE_PARCELS;
-use crate::{JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, SMALL_PARCEL_CHUNKS};
+use crate::{JobSpec, JobState, MapPurpose, MapTask, MapTaskId, Offer, ParcelId, SMALL_PARCEL_CHUNKS};
 
 /// How many of each map task's offered parcels to commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,13 +59,18 @@ pub(super) fn extend_cut(
     parcels
 }
 
-/// The tasks whose offers a refresh leaves out. One that `is_late` takes a parcel from the reserve.
+/// The tasks whose offers a refresh leaves out. One that `is_late` takes helpers' parcels, and one from the reserve.
 pub(super) fn tasks_put_off(spec: &JobSpec, state: &JobState, peers: &Peers, is_late: bool) -> BTreeSet<MapTaskId> {
     if state.horizon.is_some() || state.window_progress.is_some() || state.commit.seq == 0 {
         return BTreeSet::new();
     }
     let nodes = nodes_put_off(state, peers);
     let mut tasks = BTreeSet::from_iter(state.advancing().filter(|it| nodes.contains(&it.node)).map(|it| it.id));
+    // A straggler loses all its maps once a helper's is committed. The last helper may well be slower than the straggler.
+    if !is_late && peers.is_wide() && state.map_tasks.iter().any(MapTask::is_speculated) {
+        let is_helper = |task: &&MapTask| matches!(task.purpose, MapPurpose::Advance { attempt: 1.., .. });
+        tasks.extend(state.advancing().filter(is_helper).map(|task| task.id));
+    }
     if spec.keeps_a_reserve(state.phase) && peers.is_wide() {
         let is_small = |task: &&MapTask| match offers_of(task, state, peers) {
             [offer] => offer.label.len() <= SMALL_PARCEL_CHUNKS && offer.label.len() < task.todo.len(),
