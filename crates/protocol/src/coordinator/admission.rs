@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::action::Verdict;
+use super::placement::has_few_reducers;
 use super::ramp_up::{DOUBLINGS_MAX, RampUp};
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
@@ -34,7 +35,7 @@ const LINGER: Duration = Duration::from_millis(300);
 /// if that would bring in at least this many more nodes.
 const LINGER_FROM_NODES: usize = 32;
 
-/// A job that has mapped nothing for this much of its turn is stalled.
+/// A job that has mapped and sent nothing for this much of its turn is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 /// Clients are not told of a shorter wait in the queue.
@@ -56,7 +57,7 @@ pub(super) struct Admission {
     /// The latest answer's verdict, and whether the horizon has yet to follow it.
     verdict: Option<Verdict>,
     is_horizon_due: bool,
-    /// How many chunks have been mapped, and when that or the phase last changed.
+    /// How many chunks have been mapped and bytes sent, in one sum, and when that or the phase last changed.
     progress: (u64, Time),
     is_announced: bool,
 }
@@ -162,8 +163,9 @@ impl Admission {
             return Some(Phase::Finishing);
         }
         let forecast = Forecast::of(&self.spec, peers);
-        if self.progress.0 != forecast.chunks_mapped || state.phase != Phase::Finishing {
-            self.progress = (forecast.chunks_mapped, now);
+        let progress = forecast.chunks_mapped + peers.reports().map(|(_, it)| it.costs.shuffle_bytes).sum::<u64>();
+        if self.progress.0 != progress || state.phase != Phase::Finishing {
+            self.progress = (progress, now);
         }
         let (read, is_finishing) = (state.commit.cut.chunk_count(), state.phase == Phase::Finishing);
         let work_left = forecast.time_for(u64::from(self.goal).saturating_sub(read.max(forecast.chunks_mapped)));
@@ -185,6 +187,9 @@ impl Admission {
         self.need = Some(Need {
             work_left,
             state_bytes: if forecast.has_large_output { at_the_end } else { 0 },
+            has_wide_shuffle: forecast.has_large_output
+                && peers.is_in_large_cluster()
+                && !has_few_reducers(&self.spec, peers.count()),
             has_begun,
             is_finishing,
             is_stalled: now - self.progress.1 > STALLED_AFTER,

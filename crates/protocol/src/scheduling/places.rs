@@ -18,6 +18,10 @@ const BACKLOG: Duration = Duration::from_secs(1);
 /// large state always counts in full, since most of its cost comes after its chunks.
 const JOB_BACKLOG_MAX: Duration = Duration::from_millis(250);
 
+/// Jobs that shuffle among most nodes of a large cluster take this many turns of their own. With more, each one's answers take
+/// over 10 s. Brief scans pass them on every node, so those do not wait for them here. See `journal/903-turns-on-400-machines.md`.
+const WIDE_SHUFFLES_MAX: u32 = 2;
+
 /// A job may go ahead although its state does not fit, if it is this many times shorter than all that hold the memory.
 /// Their state then spills for a while, which costs less than its waiting for them.
 const SPILLS_OTHERS_IF_SHORTER_BY: u32 = 4;
@@ -40,11 +44,13 @@ pub struct Need {
     pub work_left: Duration,
     /// How large the job's state will grow, if that is large at all.
     pub state_bytes: u64,
+    /// Whether that large state is spread over much of a large cluster.
+    pub has_wide_shuffle: bool,
     /// Whether the job has had a turn, and so holds that memory until it ends.
     pub has_begun: bool,
     /// Whether it is the job's turn now.
     pub is_finishing: bool,
-    /// Whether it has its turn and yet maps nothing, as when it waits for a store. It then keeps no other job out.
+    /// Whether it has its turn and yet maps and sends nothing, as when it waits for a store. It then keeps no other job out.
     pub is_stalled: bool,
     /// Whether the job's clients have gone.
     pub is_unwatched: bool,
@@ -54,7 +60,7 @@ impl Need {
     /// How much of [`BACKLOG`] the job takes while it finishes.
     fn backlog(&self) -> Duration {
         match self.state_bytes {
-            _ if self.is_stalled => Duration::ZERO,
+            _ if self.is_stalled || self.has_wide_shuffle => Duration::ZERO,
             0 => self.work_left.min(JOB_BACKLOG_MAX),
             _ => JOB_BACKLOG_MAX,
         }
@@ -74,7 +80,7 @@ pub(super) fn places<'a>(
     let (first_release, first_holder) = holders.map(|(job, it)| (it.need.work_left, *job)).min().unzip();
     let [oldest_watched, oldest_unwatched] = [false, true].map(|it| oldest(&order, it).map(|at| order[at].0));
 
-    let (mut backlog, mut waiting) = (Duration::ZERO, 0);
+    let (mut backlog, mut wide_shuffles, mut waiting) = (Duration::ZERO, 0, 0);
     let place = |&(job, Ticket { need, .. }): &(JobId, &Ticket)| {
         // A job that does not fit still claims its memory, or smaller ones could keep it out for ever.
         let new_bytes = if need.has_begun { 0 } else { claim(need) };
@@ -82,8 +88,10 @@ pub(super) fn places<'a>(
         let fits = new_bytes == 0
             || claimed_bytes <= memory_bytes
             || need.work_left < first_release.unwrap_or_default() / SPILLS_OTHERS_IF_SHORTER_BY;
-        if need.is_stalled || fits && (backlog < BACKLOG || oldest_unwatched == Some(job)) {
+        let has_room = if need.has_wide_shuffle { wide_shuffles < WIDE_SHUFFLES_MAX } else { backlog < BACKLOG };
+        if need.is_stalled || fits && (has_room || oldest_unwatched == Some(job)) {
             backlog += need.backlog();
+            wide_shuffles += u32::from(need.has_wide_shuffle && !need.is_stalled);
             return (job, 0);
         }
         waiting += 1;
@@ -150,6 +158,13 @@ pub(super) mod tests {
         assert_eq!(places_of(&[brief; 27]), [[0; 25].as_slice(), &[1, 2]].concat());
         let long = ["a", "b", "c", "d"].map(|user| (user, needing(100)));
         assert_eq!(places_of(&[long.as_slice(), &[brief; 5]].concat()), [0; 9]);
+    }
+
+    #[test]
+    fn two_wide_shuffles_finish_at_once_and_keep_no_scan_waiting() {
+        let shuffle = ("ann", Need { state_bytes: 1, has_wide_shuffle: true, ..needing(0) });
+        let jobs = [[shuffle; 4].as_slice(), &[("bob", needing(1)); 5]].concat();
+        assert_eq!(places_of(&jobs), [0, 0, 1, 2, 0, 0, 0, 0, 3]);
     }
 
     #[test]

@@ -128,6 +128,7 @@ impl Cluster {
                 let (to, takes) = (slice.reduce_task.node, question.slice_time(slice.label.len(), reducers));
                 let priority = shuffle_priority(id, question, &slice);
                 self.compute(node, priority, takes, move |cluster| {
+                    cluster.tell_worker(node, id, |worker, _| worker.on_shuffled(1, 1));
                     cluster.send(node, to, move |cluster| cluster.receive_slice(node, priority, id, slice, takes));
                 });
             }
