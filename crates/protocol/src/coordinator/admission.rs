@@ -28,6 +28,10 @@ const OPENING_MEMORY_PARTS: u64 = 8;
 /// Large output is merged, sent and merged again, so it costs about this many times its mapping.
 const LARGE_OUTPUT_COST: u32 = 4;
 
+/// Beside its chunks, a job takes this long for each node of a large cluster: to compile, to be heard, and to be waited for.
+/// So about eight brief scans finish at once on 400 nodes, and a new one does not overtake one that has begun.
+const NODE_OVERHEAD: Duration = Duration::from_micros(250);
+
 /// A client that stops at a usable estimate cancels within this time. Widening, pausing and resuming each cost a message to
 /// every node. So a wide job pauses or resumes only once its place has said so for this long, and on a busy cluster a job
 /// waits this long before it widens,
@@ -184,8 +188,9 @@ impl Admission {
             .checked_div(read)
             .map_or(u64::MAX, |it| it.saturating_mul(self.spec.scan.len().into()));
         let has_begun = is_finishing || self.need.is_some_and(|need| need.has_begun);
+        let overhead = if peers.is_in_large_cluster() { NODE_OVERHEAD * peers.count() as u32 } else { Duration::ZERO };
         self.need = Some(Need {
-            work_left,
+            work_left: work_left + overhead,
             state_bytes: if forecast.has_large_output { at_the_end } else { 0 },
             has_wide_shuffle: forecast.has_large_output
                 && peers.is_in_large_cluster()
