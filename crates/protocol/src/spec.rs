@@ -98,10 +98,15 @@ impl JobSpec {
         self.continuous.is_none() && !self.is_upkeep
     }
 
+    /// Whether the planner has forecast that the job's state is large.
+    pub(crate) fn has_large_state(&self) -> bool {
+        self.reducers >= LARGE_STATE_REDUCERS
+    }
+
     /// Whether the job keeps [`RESERVE_PARCELS`] while it is wide and in this `phase`.
     pub(crate) fn keeps_a_reserve(&self, phase: Phase) -> bool {
         let is_opening = matches!(phase, Phase::Opening { .. });
-        self.reducers >= LARGE_STATE_REDUCERS && !self.blocking && self.needs_admission() && !is_opening
+        self.has_large_state() && !self.blocking && self.needs_admission() && !is_opening
     }
 
     /// Whether the job's first chunks are a sample's.

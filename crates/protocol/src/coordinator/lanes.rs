@@ -29,6 +29,9 @@ const CELL_NODES_MIN: u32 = 4;
 const BUNDLE_LANES: u32 = 4;
 /// Most queries map a chunk in about a millisecond, or in under ten if it is cold.
 const CELL_CHUNK_TIME_MAX: Duration = Duration::from_millis(20);
+/// A job with large state takes ten times as long over a row. So it gives each lane a node, in levels of up to this many.
+/// With more, each reducer would have too many slices to take in.
+const LARGE_STATE_LANES_MAX: usize = 64;
 /// Among at least this many nodes, a cell stops growing before a node would have to cache several bundles of a level.
 const MANY_NODES: usize = 128;
 
@@ -56,19 +59,20 @@ pub(super) struct LanePlacer<'a> {
     trusted: &'a [NodeId],
     /// How many lanes each node has been given.
     loads: BTreeMap<NodeId, u32>,
-    /// Whether a bundle's lanes are divided among its holders.
-    splits_bundles: bool,
+    /// In levels of up to this many lanes, a bundle's are divided among its holders.
+    split_lanes_max: usize,
 }
 
 impl<'a> LanePlacer<'a> {
     /// Both lists must be sorted.
     pub(super) fn new(coordinator: NodeId, members: &'a [NodeId], trusted: &'a [NodeId]) -> Self {
-        LanePlacer { coordinator, members, trusted, loads: BTreeMap::new(), splits_bundles: false }
+        LanePlacer { coordinator, members, trusted, loads: BTreeMap::new(), split_lanes_max: 0 }
     }
 
-    /// Leaves the cell if the job's chunks have taken so long, on average, that mapping outweighs the further nodes.
-    pub(super) fn for_chunks_of(self, chunk_time: Duration) -> Self {
-        LanePlacer { splits_bundles: chunk_time > CELL_CHUNK_TIME_MAX, ..self }
+    /// Leaves the cell if mapping outweighs the further nodes: by the mean time of the job's chunks so far, or by its plan.
+    pub(super) fn for_chunks_of(self, chunk_time: Duration, has_large_state: bool) -> Self {
+        let by_plan = if has_large_state { LARGE_STATE_LANES_MAX } else { 0 };
+        LanePlacer { split_lanes_max: if chunk_time > CELL_CHUNK_TIME_MAX { usize::MAX } else { by_plan }, ..self }
     }
 
     /// The node for each of these `lanes` of `level`. A lane that no trusted node caches goes where it would without them.
@@ -79,7 +83,8 @@ impl<'a> LanePlacer<'a> {
         lanes: impl IntoIterator<Item = Span>,
         reluctance: impl Fn(NodeId, MapId) -> Reluctance,
     ) -> Vec<(NodeId, Span)> {
-        let LanePlacer { coordinator, members, trusted, ref mut loads, splits_bundles } = *self;
+        let LanePlacer { coordinator, members, trusted, ref mut loads, split_lanes_max } = *self;
+        let splits_bundles = level.maps.len() <= split_lanes_max;
         let width = cell_size(scan, level, members);
         let (copies, substitutes) =
             (LazyCell::new(|| Copies::of(width, members)), LazyCell::new(|| lane_holders(width, trusted)));
@@ -276,9 +281,19 @@ mod tests {
         let members = nodes(400);
         let width = |millis| {
             let placer = LanePlacer::new(members[7], &members, &members);
-            BTreeSet::from_iter(place(&mut placer.for_chunks_of(Duration::from_millis(millis)), 32, &[])).len()
+            BTreeSet::from_iter(place(&mut placer.for_chunks_of(Duration::from_millis(millis), false), 32, &[])).len()
         };
         assert_eq!([5, 50].map(width), [8, 32]);
+    }
+
+    #[test]
+    fn large_state_gets_a_node_for_each_lane_of_a_narrow_level() {
+        let members = nodes(400);
+        let width = |lanes| {
+            let placer = LanePlacer::new(members[7], &members, &members);
+            BTreeSet::from_iter(place(&mut placer.for_chunks_of(Duration::ZERO, true), lanes, &[])).len()
+        };
+        assert_eq!([8, 64, 256].map(width), [8, 64, 64]);
     }
 
     #[test]

@@ -118,7 +118,9 @@ pub(super) fn assign_unassigned(
     // A node sends once for all the levels that are due. Each later level is a task of its own, so that a cut can take
     // the levels that the next horizon turns out to need, and leave the rest.
     let mut sample_tasks = BTreeMap::<(Option<u32>, NodeId), Vec<Span>>::new();
-    let mut placer = LanePlacer::new(peers.me(), &roster, trusted).for_chunks_of(mean_chunk_time(peers));
+    let has_large_state = spec.has_large_state() && peers.is_in_large_cluster();
+    let mut placer =
+        LanePlacer::new(peers.me(), &roster, trusted).for_chunks_of(mean_chunk_time(peers), has_large_state);
     for level in due.into_iter().rev().chain(later) {
         let rest_of = |map| Span { map, start: state.commit.cut.prefix(map), end: end.prefix(map) };
         let unassigned = level.maps.clone().map(rest_of).collect::<Label>().minus(&assigned);
