@@ -224,7 +224,8 @@ impl CutAdvancer {
         let is_queued = state.phase == Phase::Queued;
         let is_level_awaited = self.awaits_levels(now, state, peers, ramp_up);
         let is_due = self.refresh.is_due(now) && !is_level_awaited && (!is_queued || self.urging.is_due(now, state));
-        let has_too_little = offered == 0 || !lacking.is_empty();
+        let takes_all = reaches_end && !put_off.is_empty();
+        let has_too_little = offered == 0 && !takes_all || !lacking.is_empty();
         let wants_more = is_due && !reaches_end && !self.spec.blocking;
         if wants_more && has_too_little {
             self.urging.poll(now, &self.spec, state, peers, &awaited, actions);
@@ -258,7 +259,6 @@ impl CutAdvancer {
             return None;
         }
         let would_skip_estimates = reaches_end && state.commit.seq == 0 && !self.spec.blocking;
-        let takes_all = reaches_end && !put_off.is_empty();
         Some(if would_skip_estimates {
             Parcels::First
         } else if takes_all {
