@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use firstlight_model::{Failure, NodeId, TargetFrontier};
 use firstlight_protocol::{
-    Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobState, Published, Reason, Report, Time, Verdict,
-    lineage, successor_in_larger_build,
+    Assignment, Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobState, Published, Reason, Report, Time,
+    Verdict, lineage, successor_in_larger_build,
 };
 
 use crate::checks::{Answer, POISONED};
@@ -168,10 +168,11 @@ impl World {
                 }
                 self.store_job_state(id, Rc::from(job_state));
             }
-            CoordinatorAction::Assign { to, assignment, with_plan } => {
-                self.send(id, to, move |world| {
-                    world.on_heard(to, id, None);
-                    world.on_assignment(to, assignment, with_plan);
+            CoordinatorAction::Assign { to, assignment, with_plan } => self.assign(id, to, assignment, with_plan),
+            CoordinatorAction::Relay { via, assignments, with_plan } => {
+                self.send(id, via, move |world| {
+                    world.on_heard(via, id, None);
+                    assignments.into_iter().for_each(|(to, assignment)| world.assign(via, to, assignment, with_plan));
                 });
             }
             CoordinatorAction::Collect { to, map_task, must_map } => {
@@ -203,6 +204,13 @@ impl World {
                 }
             }
         }
+    }
+
+    fn assign(&mut self, from: NodeId, to: NodeId, assignment: Assignment, with_plan: bool) {
+        self.send(from, to, move |world| {
+            world.on_heard(to, from, None);
+            world.on_assignment(to, assignment, with_plan);
+        });
     }
 
     /// Tries until the store says what became of the write. A conflict may be with an earlier try of the same one.

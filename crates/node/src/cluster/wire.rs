@@ -39,6 +39,8 @@ pub(crate) enum Message {
     Health(Vitals, HealthMessage),
     /// One node's waitlist speaks to another's.
     Waitlist(WaitlistMessage),
+    /// The receiver is to send each of these nodes its [`Message::Assignment`].
+    Relay(JobId, Vec<(NodeId, Assignment)>, Option<Arc<Plan>>),
 }
 
 /// The header of a call, which says what is streamed in each direction.

@@ -218,7 +218,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         let batches = actions.is_empty() && driver.coordinator.is_wide();
         let pause = if batches { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
         driver.ticket.set_need(driver.coordinator.need());
-        if actions.iter().any(|action| matches!(action, CoordinatorAction::Assign { .. })) {
+        if actions.iter().any(CoordinatorAction::assigns) {
             driver.watch.set_nodes(driver.coordinator.watched());
         }
         for action in actions {
@@ -395,13 +395,17 @@ impl CoordinatorDriver {
     /// Performs an action, or starts it if it is slow. Returns whether the loop should continue.
     fn perform(&mut self, action: CoordinatorAction) -> bool {
         let (runner, job) = (&self.runner, &self.job);
-        if matches!(action, CoordinatorAction::Assign { .. } | CoordinatorAction::Collect { .. }) {
+        if action.assigns() || matches!(action, CoordinatorAction::Collect { .. }) {
             job.meter.count(|usage| usage.messages += 1);
         }
         match action {
             CoordinatorAction::Assign { to, assignment, with_plan } => {
                 let plan = with_plan.then(|| job.plan.clone());
                 runner.exchange.send(to, encode(&Message::Assignment(job.id, Box::new(assignment), plan)));
+            }
+            CoordinatorAction::Relay { via, assignments, with_plan } => {
+                let plan = with_plan.then(|| job.plan.clone());
+                runner.exchange.send(via, encode(&Message::Relay(job.id, assignments, plan)));
             }
             CoordinatorAction::Collect { to, map_task, must_map } => {
                 runner.exchange.send(to, encode(&Message::Collect { job: job.id, map_task, must_map }))

@@ -102,6 +102,11 @@ impl Router {
         match message {
             Message::Health(vitals, message) => self.health.on_message(from, vitals, message),
             Message::Assignment(job, assignment, plan) => self.workers.on_assignment(job, *assignment, plan),
+            Message::Relay(job, assignments, plan) => {
+                for (to, assignment) in assignments {
+                    self.exchange.send(to, encode(&Message::Assignment(job, Box::new(assignment), plan.clone())));
+                }
+            }
             Message::Waitlist(message) => self.waitlist.on_message(from, message),
             Message::Collect { job, map_task, must_map } => {
                 if let Some(driver) = self.workers.get(job) {

@@ -26,6 +26,15 @@ pub enum CoordinatorAction {
         /// Whether to send the plan too, because the worker has never reported and may not have it.
         with_plan: bool,
     },
+    /// Send several workers their assignments in one message, to a node that passes them on. It may be lost.
+    Relay {
+        /// That node. It is one of the workers.
+        via: NodeId,
+        /// Each worker's node and assignment.
+        assignments: Vec<(NodeId, Assignment)>,
+        /// Whether to send the plan too.
+        with_plan: bool,
+    },
     /// Ask a map task to close its open parcel and send it. The message may be lost.
     Collect {
         /// The worker's node.
@@ -70,6 +79,13 @@ pub enum CoordinatorAction {
     Record(NodeVerdict),
     /// Drop the coordinator: the stored job state has an ending, or names another node.
     Retire,
+}
+
+impl CoordinatorAction {
+    /// Whether the action gives any worker its assignment.
+    pub fn assigns(&self) -> bool {
+        matches!(self, CoordinatorAction::Assign { .. } | CoordinatorAction::Relay { .. })
+    }
 }
 
 /// How good an early answer is, which decides the job's priority and whether it goes on.

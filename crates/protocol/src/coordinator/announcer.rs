@@ -3,6 +3,9 @@
 //! A narrow job tells all its nodes, whose confirmations soon show one that no longer hears. In a wide job that would be
 //! hundreds of messages for a revision that concerns a few nodes. So there, a node that reduces nothing is told only when
 //! its own part has changed, and now and then to show that the job is alive. That its part is done is no news to it.
+//!
+//! What hundreds of mappers must hear goes down a tree of two levels. A node that has not confirmed its last assignment is told
+//! directly, so a relay that fails costs the others one repeat, and is never held against them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +13,8 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 
 use super::action::CoordinatorAction;
-use crate::health::peers::Peers;
+use super::placement::affinity;
+use crate::health::peers::{NARROW_NODES_MAX, Peers};
 use crate::{Assignment, JobState, Report, Time};
 
 /// A node is sent the latest revision after this long without any. A second later, it would ask the metadata store.
@@ -48,6 +52,7 @@ impl Announcer {
             return;
         }
         let (shuffle_holders, is_wide) = (peers.shuffle_holders(now), peers.is_wide());
+        let mut relayed = Vec::new();
         for to in behind {
             let assignment = Assignment::new(state, to, &shuffle_holders, peers.health());
             // What has been sent may have been lost, but its confirmation is given the usual time.
@@ -62,9 +67,33 @@ impl Announcer {
                 self.0.insert(to, Sent { at: now, assignment: assignment.clone(), passed_over: 0 });
             }
             let assignment = Assignment { waited, ..assignment };
+            // An opening and a reducer have no time for a slow relay.
+            let may_relay = state.horizon.is_none() && assignment.commit.is_none() && peers.is_responsive(now, to);
             peers.on_assigned(now, to, state.revision, assignment.commit.is_some() || !assignment.map_tasks.is_empty());
-            actions.push(CoordinatorAction::Assign { to, assignment, with_plan: peers.report(to).is_none() });
+            match may_relay {
+                true => relayed.push((to, assignment)),
+                false => actions.push(directly(to, assignment, peers)),
+            }
         }
+        fan_out(relayed, peers, actions);
+    }
+}
+
+fn directly(to: NodeId, assignment: Assignment, peers: &Peers) -> CoordinatorAction {
+    CoordinatorAction::Assign { to, assignment, with_plan: peers.report(to).is_none() }
+}
+
+/// Sends many assignments in about as many groups as each group has nodes, each through its least loaded node.
+fn fan_out(mut all: Vec<(NodeId, Assignment)>, peers: &Peers, actions: &mut Vec<CoordinatorAction>) {
+    if all.len() <= NARROW_NODES_MAX {
+        return actions.extend(all.into_iter().map(|(to, assignment)| directly(to, assignment, peers)));
+    }
+    for groups_left in (1..=all.len().isqrt()).rev() {
+        let assignments = Vec::from_iter(all.drain(..all.len() / groups_left));
+        let nodes = || assignments.iter().map(|&(node, _)| node);
+        let via = nodes().min_by_key(|&node| (peers.health().load(node), affinity(peers.me().seat.into(), node)));
+        let with_plan = nodes().any(|node| peers.report(node).is_none());
+        actions.extend(via.map(|via| CoordinatorAction::Relay { via, assignments, with_plan }));
     }
 }
 

@@ -309,6 +309,12 @@ impl Peers {
         })
     }
 
+    /// Whether `node` is another than this one, is heard from, and has confirmed all that it was sent.
+    pub(crate) fn is_responsive(&self, now: Time, node: NodeId) -> bool {
+        let has_confirmed = self.peers.get(&node).is_some_and(|peer| peer.unconfirmed.is_none());
+        node != self.me && has_confirmed && !self.is_overdue(now, node)
+    }
+
     fn time_to_confirm(&self, node: NodeId) -> Duration {
         REPORT_PERIOD * self.health.stretch(node) * 3 / 2
     }

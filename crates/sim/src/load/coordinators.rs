@@ -147,6 +147,11 @@ impl Cluster {
             CoordinatorAction::Assign { to, assignment, .. } => {
                 self.send(node, to, move |cluster| cluster.on_assignment(to, id, assignment));
             }
+            CoordinatorAction::Relay { via, assignments, .. } => self.send(node, via, move |cluster| {
+                for (to, assignment) in assignments {
+                    cluster.send(via, to, move |cluster| cluster.on_assignment(to, id, assignment));
+                }
+            }),
             CoordinatorAction::Collect { to, map_task, must_map } => {
                 self.send(node, to, move |cluster| {
                     cluster.tell_worker(to, id, |it, _| it.on_collect(map_task, must_map))
