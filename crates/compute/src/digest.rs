@@ -3,9 +3,11 @@
 //! Invariant: a digest depends only on the rows' values, and not on their order, their batches, their encodings or what
 //! lies under a NULL. The digest of some rows is the wrapping sum of those of their parts.
 
-use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait};
-use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use arrow::array::{Array, ArrayRef, AsArray, GenericByteArray, OffsetSizeTrait};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::{ByteArrayType, DataType, Float32Type, Float64Type};
 use firstlight_model::mix;
+use firstlight_storage::simd;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::budget;
@@ -28,7 +30,11 @@ pub fn of_slices(page: &Page, partitions: u32) -> u64 {
         states.resize(page.hashes().partition_point(|&hash| u64::from(hash) < end), mix(0, partition.into()));
     }
     let columns = page.batch().schema_ref().fields().iter().zip(page.batch().columns()).skip(1);
-    sum(&absorb(states, columns.filter(|(field, _)| field.name() != OBSERVATIONS_FIELD).map(|(_, column)| column)))
+    let states = absorb(states, columns.filter(|(field, _)| field.name() != OBSERVATIONS_FIELD).map(|it| it.1));
+    simd::vectorised(
+        #[inline(always)]
+        || sum(&states),
+    )
 }
 
 /// [`of_slices`], for a chunk's page. A join can make that of any size, so the task may yield between steps.
@@ -49,19 +55,36 @@ pub(crate) fn of_rows(columns: &[ArrayRef], rows: usize) -> u64 {
     sum(&absorb(vec![mix(0, 0); rows], columns))
 }
 
+#[inline(always)]
 fn sum(words: &[u64]) -> u64 {
-    words.iter().fold(0, |sum, &word| sum.wrapping_add(mix(0, word)))
+    let mut sum = 0_u64;
+    // A fold might not be inlined, and would then not be vectorised.
+    for &word in words {
+        sum = sum.wrapping_add(mix(0, word));
+    }
+    sum
 }
 
 /// Adds each row's values to its state. For any one value, a step is a bijection of the states.
 fn absorb<'a>(mut states: Vec<u64>, columns: impl IntoIterator<Item = &'a ArrayRef>) -> Vec<u64> {
+    let step = |state: u64, word: u64| {
+        let product = (state ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        product ^ product >> 29
+    };
     for column in columns.into_iter().filter(|column| !column.data_type().is_null()) {
-        for (state, word) in states.iter_mut().zip(words(column)) {
-            let product = (*state ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            *state = product ^ product >> 29;
-        }
+        states = match words_in_place(column) {
+            Some(words) => simd::zipped(&states, &words, step),
+            None => simd::zipped(&states, &words(column), step),
+        };
     }
     states
+}
+
+/// What [`words`] would give, if the column's own buffer holds that already.
+fn words_in_place(column: &dyn Array) -> Option<ScalarBuffer<u64>> {
+    let is_plain = matches!(column.data_type(), DataType::Int64 | DataType::Timestamp(..)) && column.null_count() == 0;
+    let data = is_plain.then(|| column.to_data())?;
+    Some(ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len()))
 }
 
 /// A word for each value.
@@ -70,10 +93,10 @@ fn words(column: &dyn Array) -> Vec<u64> {
         DataType::Boolean => column.as_boolean().values().iter().map(u64::from).collect(),
         DataType::Float32 => column.as_primitive::<Float32Type>().values().iter().map(|&it| float(it.into())).collect(),
         DataType::Float64 => column.as_primitive::<Float64Type>().values().iter().map(|&it| float(it)).collect(),
-        DataType::Utf8 => strings(column.as_string::<i32>()),
+        DataType::Utf8 => plain_strings(column.as_string::<i32>()),
         DataType::LargeUtf8 => strings(column.as_string::<i64>()),
         DataType::Utf8View => strings(column.as_string_view()),
-        DataType::Binary => strings(column.as_binary::<i32>()),
+        DataType::Binary => plain_strings(column.as_binary::<i32>()),
         DataType::LargeBinary => strings(column.as_binary::<i64>()),
         DataType::BinaryView => strings(column.as_binary_view()),
         DataType::FixedSizeBinary(_) => strings(column.as_fixed_size_binary()),
@@ -116,6 +139,12 @@ fn strings(values: impl IntoIterator<Item = Option<impl AsRef<[u8]>>>) -> Vec<u6
     values.into_iter().map(|value| value.map_or(NULL_WORD, |value| xxh3_64(value.as_ref()))).collect()
 }
 
+/// [`strings`] for the common layout, with no test for NULL.
+fn plain_strings<T: ByteArrayType<Offset = i32>>(values: &GenericByteArray<T>) -> Vec<u64> {
+    let bytes = values.value_data();
+    values.value_offsets().windows(2).map(|ends| xxh3_64(&bytes[ends[0] as usize..ends[1] as usize])).collect()
+}
+
 fn lists<Offset: OffsetSizeTrait>(offsets: &[Offset], items: &dyn Array) -> Vec<u64> {
     let first = offsets[0].as_usize();
     let items = words(&items.slice(first, offsets[offsets.len() - 1].as_usize() - first));
@@ -148,6 +177,12 @@ mod tests {
         assert_ne!(first, digest(&[(0, 1, 2), (5, 0, 0), (u32::MAX, 3, 4)]), "two rows swapped partitions");
         assert_ne!(first, digest(&[(0, 1, 4), (5, 3, 2), (u32::MAX, 0, 0)]), "two rows swapped values");
         assert_ne!(first, digest(&[(0, 1, 2), (5, 3, 4)]), "a row of zeros is missing");
+    }
+
+    #[test]
+    fn a_column_that_is_read_in_place_has_the_same_words() {
+        let numbers = Int64Array::from_iter_values(-3..9).slice(2, 5);
+        assert_eq!(words_in_place(&numbers).unwrap().to_vec(), words(&numbers));
     }
 
     #[test]

@@ -49,7 +49,9 @@ impl Aggregation {
 
     /// The same page of an aggregate by the key, with the observations of only the groups whose rows were drawn singly.
     pub fn retain_single_rows(&self, page: &Page) -> Result<Page> {
-        let Some(observations) = self.observations(page) else { return Ok(page.clone()) };
+        let Some(observations) = self.observations(page).filter(|it| !it.numbers.is_empty()) else {
+            return Ok(page.clone());
+        };
         let (mut numbers, mut ends) = (Vec::new(), Vec::with_capacity(page.rows()));
         for row in 0..page.rows() {
             if observations.of(row).any(|it| is_of_single_rows(it.block)) {
