@@ -58,6 +58,9 @@ pub(super) struct DerivedLimits {
     /// Memory for held pages: what is left after each thread's share for merging.
     pub held_bytes: u64,
     pub disk_bytes: u64,
+    /// How much more is spilled than a query lacks, for what other threads allocate meanwhile. That task cannot yield while it
+    /// spills, so this must not grow with the node's memory.
+    pub spill_margin_bytes: u64,
     /// The size of a page, unless the rows of a single hash are bigger.
     pub page_bytes: u64,
     /// How much input a merge gives to `combine` at a time.
@@ -78,9 +81,11 @@ impl DerivedLimits {
         // Below 64 KiB a page's fixed costs dominate, so a small budget gives up fan-in instead, down to twelve.
         let page_bytes_min = if merge_bytes / 2 >= 12 * 64 * KIB { 64 * KIB } else { 16 * KIB };
         let page_bytes = (merge_bytes / 128).clamp(page_bytes_min, 256 * KIB);
+        let held_bytes = limits.memory_bytes - merge_bytes * threads;
         DerivedLimits {
-            held_bytes: limits.memory_bytes - merge_bytes * threads,
+            held_bytes,
             disk_bytes: limits.disk_bytes,
+            spill_margin_bytes: (held_bytes / 4).min(64 * MIB * threads),
             page_bytes,
             window_bytes: (merge_bytes / 8).clamp(page_bytes, 2 * MIB),
             step_bytes: (merge_bytes / 4).clamp(512 * KIB, 8 * MIB),

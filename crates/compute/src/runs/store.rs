@@ -95,8 +95,8 @@ impl RunStore {
         move |bytes| {
             let Some(store) = store.upgrade().map(RunStore) else { return };
             let Some(left_bytes) = store.0.counters.total().memory_bytes.checked_sub(bytes) else { return };
-            // Other threads allocate meanwhile. If the disk has no room, the query fails for want of memory.
-            _ = store.spill_down_to(left_bytes.saturating_sub(store.0.budget.held_bytes / 4));
+            // If the disk has no room, the query fails for want of memory.
+            _ = store.spill_down_to(left_bytes.saturating_sub(store.0.budget.spill_margin_bytes));
         }
     }
 
