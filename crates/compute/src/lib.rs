@@ -4,6 +4,7 @@
 //!
 //! | Module | Role |
 //! | --- | --- |
+//! | `ordering` | [`hash_order`]: rows in order of hash, by counting rather than comparing |
 //! | `error`, `page` | [`Page`]: state in memory, sorted by the hash of its keys |
 //! | [`digest`] | Hashes of rows, which show that two attempts at the same work differed |
 //! | [`budget`] | Accounts for each query's working memory, and the points at which its tasks yield or stop |
@@ -18,6 +19,7 @@ pub mod answer;
 pub mod budget;
 pub mod digest;
 mod error;
+mod ordering;
 mod page;
 mod program;
 pub mod runs;
@@ -26,6 +28,7 @@ pub mod windows;
 pub use answer::ArrowRows;
 pub use error::Result;
 pub use firstlight_storage::tables::Fetch;
+pub use ordering::hash_order;
 pub use page::{HashRange, Page, Pages};
 pub use program::{
     Carried, Changes, Coverage, EarlyResult, MapOutput, Precision, Program, ProgramAnswer, Repeatable, Request,

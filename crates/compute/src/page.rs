@@ -11,6 +11,7 @@ use arrow::error::ArrowError;
 use firstlight_model::{Failure, Partition};
 
 use crate::error::Result;
+use crate::ordering::hash_order;
 
 /// A run, read a page at a time, so that it need not fit in memory.
 pub type Pages<'a> = Box<dyn Iterator<Item = Result<Page>> + Send + 'a>;
@@ -29,18 +30,11 @@ impl Page {
 
     /// Every row of one or more pages of the same schema, as one page.
     pub fn interleave(pages: &[Page]) -> Result<Page> {
-        let mut stretches = Vec::new();
-        for (page, at) in pages.iter().zip(0..) {
-            let mut start = 0;
-            for equal in page.hashes().chunk_by(u32::eq) {
-                let end = start + equal.len() as u32;
-                stretches.push(Stretch { hash: equal[0], page: at, start, end });
-                start = end;
-            }
-        }
-        // The stable sort finds the parts that are already in order, and only merges them.
-        stretches.sort_by_key(|stretch| stretch.hash);
-        let merged = gather(&Vec::from_iter(pages.iter().map(Page::batch)), &stretches);
+        let batches = Vec::from_iter(pages.iter().map(Page::batch));
+        let merged = match has_long_stretches(pages) {
+            true => gather(&batches, &stretches_in_order(pages)),
+            false => interleave_record_batch(&batches, &rows_in_order(pages)),
+        };
         merged.map(Page).map_err(|error| Failure::Permanent(format!("cannot merge a stage's pages: {error}")))
     }
 
@@ -80,18 +74,50 @@ struct Stretch {
     end: u32,
 }
 
-/// The rows of these `stretches` of `batches`. Long ones are copied in one piece.
-fn gather(batches: &[&RecordBatch], stretches: &[Stretch]) -> std::result::Result<RecordBatch, ArrowError> {
+/// Whether so many neighbouring rows share a hash that it pays to copy them in one piece.
+fn has_long_stretches(pages: &[Page]) -> bool {
     const LONG_STRETCH_ROWS: usize = 8;
-    let (schema, rows) = (batches[0].schema(), batches.iter().map(|batch| batch.num_rows()).sum());
     let is_flat = |it: &DataType| it.is_primitive() || matches!(it, DataType::Utf8 | DataType::Boolean);
-    if rows < LONG_STRETCH_ROWS * stretches.len() || !schema.fields().iter().all(|it| is_flat(it.data_type())) {
-        let mut places = Vec::with_capacity(rows);
-        for stretch in stretches {
-            places.extend((stretch.start..stretch.end).map(|row| (stretch.page as usize, row as usize)));
-        }
-        return interleave_record_batch(batches, &places);
+    let stretches_of = |hashes: &[u32]| 1 + hashes.windows(2).map(|it| usize::from(it[0] != it[1])).sum::<usize>();
+    let stretches: usize = pages.iter().map(|page| stretches_of(page.hashes())).sum();
+    pages.iter().map(Page::rows).sum::<usize>() >= LONG_STRETCH_ROWS * stretches
+        && pages[0].batch().schema_ref().fields().iter().all(|it| is_flat(it.data_type()))
+}
+
+/// Each row's page and its place there, in order of hash. Rows that share one are in the order of their pages.
+fn rows_in_order(pages: &[Page]) -> Vec<(usize, usize)> {
+    let hashes = Vec::from_iter(pages.iter().map(Page::hashes)).concat();
+    let (mut page_of_row, mut first_rows) = (Vec::with_capacity(hashes.len()), Vec::with_capacity(pages.len()));
+    for (page, place) in pages.iter().zip(0_u32..) {
+        first_rows.push(page_of_row.len());
+        page_of_row.resize(page_of_row.len() + page.rows(), place);
     }
+    let place_of = |row: u32| {
+        let page = page_of_row[row as usize] as usize;
+        (page, row as usize - first_rows[page])
+    };
+    hash_order(&hashes).into_iter().map(place_of).collect()
+}
+
+/// The same order, by stretches.
+fn stretches_in_order(pages: &[Page]) -> Vec<Stretch> {
+    let mut stretches = Vec::new();
+    for (page, at) in pages.iter().zip(0..) {
+        let mut start = 0;
+        for equal in page.hashes().chunk_by(u32::eq) {
+            let end = start + equal.len() as u32;
+            stretches.push(Stretch { hash: equal[0], page: at, start, end });
+            start = end;
+        }
+    }
+    // The stable sort finds the parts that are already in order, and only merges them.
+    stretches.sort_by_key(|stretch| stretch.hash);
+    stretches
+}
+
+/// The rows of these `stretches` of `batches`, each copied in one piece.
+fn gather(batches: &[&RecordBatch], stretches: &[Stretch]) -> std::result::Result<RecordBatch, ArrowError> {
+    let (schema, rows) = (batches[0].schema(), batches.iter().map(|batch| batch.num_rows()).sum());
     let column = |index: usize| {
         let sources = Vec::from_iter(batches.iter().map(|batch| batch.column(index).to_data()));
         let mut copy = MutableArrayData::new(sources.iter().collect(), false, rows);

@@ -11,12 +11,12 @@ use arrow::compute::SortOptions;
 use firstlight_model::Failure;
 
 use super::arrays::prefetch_first_rows;
-use super::buckets::Buckets;
 use super::column::Column;
 use super::error::failure;
-use super::radix::positions_by_group;
 use super::scatter::count_by_group;
 use crate::error::Result;
+use crate::ordering::Buckets;
+use crate::ordering::radix::positions_by_group;
 
 /// The mapping between input rows and the groups of one output page. A *source* is an input row, numbered across all
 /// the inputs, and its *target* is its group.

@@ -1,45 +1,15 @@
-//! Puts rows in order of hash without sorting them.
-//!
-//! A *bucket* is a narrow range of hashes, with one bit in a bitmap. Each row sets its bucket's bit, and the bucket's number
-//! is then the count of set bits before it. There are so many more buckets than rows that few hold two keys.
-//!
-//! Invariant: the buckets that hold a row are numbered from zero, without gaps, in order of hash.
+//! Finds the rows whose [bucket](crate::ordering) holds more than one key. Any other bucket is a group as it is.
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
-use firstlight_storage::simd;
 
 use super::column::Column;
-use super::ranking::rank;
-
-/// With this many buckets for each row, one key in 64 finds its bucket taken.
-const BUCKETS_PER_ROW: u64 = 32;
-
-/// The bitmap has at most this many bits, which stay in the processor's second cache, unless that is too few for each row.
-const CACHED_BUCKETS: u64 = 1 << 21;
-const BUCKETS_PER_ROW_MIN: u64 = 8;
-
-pub(super) struct Buckets {
-    pub of_row: Vec<u32>,
-    /// The last row of each bucket.
-    pub last_rows: Vec<u32>,
-}
+use crate::ordering::Buckets;
 
 impl Buckets {
-    pub fn of(hashes: &[u32]) -> Buckets {
-        let (least, greatest) = simd::bounds(hashes).unwrap_or_default();
-        let (rows, span) = (hashes.len() as u64, u64::from(greatest - least) + 1);
-        let buckets = (BUCKETS_PER_ROW * rows).min(CACHED_BUCKETS.max(BUCKETS_PER_ROW_MIN * rows));
-        let scale = (buckets.min(span).min(1 << 31) << 32) / span;
-        let bit_of = move |hash: u32| ((u64::from(hash - least) * scale) >> 32) as u32;
-        let mut of_row = simd::mapped(hashes, bit_of);
-        let last_rows = rank(&mut of_row, bit_of(greatest));
-        Buckets { of_row, last_rows }
-    }
-
     /// Each row whose keys differ from those of its bucket's last row, and each such last row. Some are named twice.
-    pub fn contested_rows(&self, hashes: &[u32], keys: &[ArrayRef]) -> Vec<u32> {
+    pub(super) fn contested_rows(&self, hashes: &[u32], keys: &[ArrayRef]) -> Vec<u32> {
         let mut rows = Vec::new();
         for key in keys {
             match key.data_type() {
@@ -59,7 +29,7 @@ impl Buckets {
     }
 
     /// The same for keys that have a word for each row, and the same word under every NULL.
-    pub fn contested_rows_of_columns(&self, keys: &[Column]) -> Vec<u32> {
+    pub(super) fn contested_rows_of_columns(&self, keys: &[Column]) -> Vec<u32> {
         let mut rows = Vec::new();
         for key in keys {
             self.find_differing(&key.words, &mut rows);

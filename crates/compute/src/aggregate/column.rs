@@ -19,8 +19,8 @@ use super::dictionary::{DictionaryEncoded, logical_nulls};
 use super::encoding::{Encoding, cast};
 use super::error::failure;
 use super::interner::StringInterner;
-use super::ranking::rank;
 use crate::error::Result;
+use crate::ordering::ranking::rank;
 
 pub(super) struct Column {
     /// A word for each row or, if there are `codes`, for each dictionary entry. The word under a NULL is arbitrary.

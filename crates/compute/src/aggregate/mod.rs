@@ -45,8 +45,6 @@ mod observation_merge;
 mod observing;
 mod percentile;
 mod products;
-mod radix;
-mod ranking;
 mod replicate_totals;
 mod replicates;
 mod retiring;

@@ -5,6 +5,7 @@
 //!
 //! Invariant: the inputs of one cell are added up in the order of their pages.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
@@ -14,8 +15,8 @@ use super::alignment::Alignment;
 use super::arrays::{close_empty_rows, list_of};
 use super::measures::{Observations, unobserved};
 use super::moments::{level_number, replicate_of};
-use super::ranking::rank;
 use crate::error::Result;
+use crate::ordering::ranking::rank;
 
 /// A bitmap with this many bits for each observation is still quicker than sorting them.
 const BITS_PER_OBSERVATION_MAX: u64 = 256;
@@ -103,9 +104,15 @@ pub(super) fn append_groups(groups: &mut Vec<u32>, offsets: &[i32], targets: &[u
 /// The rank of each observation's cell, by group and then by number, and one observation of each cell.
 pub(super) fn rank_cells(groups: &[u32], numbers: &[BlockId], group_count: usize) -> (Vec<u32>, Vec<u32>) {
     let (mut places, number_count) = rank_numbers(numbers);
+    // Few of a large state's groups have observations, and the others need no bits.
+    let (mut observed, mut group_count) = (Cow::Borrowed(groups), group_count);
+    let bits_max = (BITS_PER_OBSERVATION_MAX * numbers.len() as u64).min(u32::MAX.into());
+    if group_count as u64 * u64::from(number_count) > bits_max {
+        group_count = rank(observed.to_mut(), group_count as u32 - 1).len();
+    }
     let cells = group_count as u64 * u64::from(number_count);
-    if cells <= (BITS_PER_OBSERVATION_MAX * numbers.len() as u64).min(u32::MAX.into()) {
-        places.iter_mut().zip(groups).for_each(|(place, group)| *place += group * number_count);
+    if cells <= bits_max {
+        places.iter_mut().zip(observed.iter()).for_each(|(place, group)| *place += group * number_count);
         let one_of_each = rank(&mut places, cells as u32 - 1);
         return (places, one_of_each);
     }

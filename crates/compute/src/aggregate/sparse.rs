@@ -30,9 +30,10 @@ use super::moments::{READ_WHOLE, RETIRED, is_level_totals, level_number, replica
 use super::observation_merge::{Detail, append_groups, rank_cells};
 use super::scatter::sum_by_group;
 use super::state::{Addends, GroupedRows, State};
-use super::{Aggregation, Observe, radix};
+use super::{Aggregation, Observe};
 use crate::digest;
 use crate::error::Result;
+use crate::ordering::radix;
 use crate::page::Page;
 
 const ROWS_FIELD: &str = "rows";

@@ -18,7 +18,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::aggregate::READ_WHOLE;
 use firstlight_compute::aggregate::hash_keys;
-use firstlight_compute::{Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, digest};
+use firstlight_compute::{
+    Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, digest, hash_order,
+};
 use firstlight_model::{BlockId, Chunk, Failure, Plan, Scan};
 use firstlight_storage::tables::SampleDesign;
 
@@ -35,7 +37,9 @@ use crate::analysis::scaling::Scaling;
 use crate::analysis::within_keys::WithinKeys;
 use crate::error::{Error, Result};
 use crate::language::Query;
-use crate::operators::{Grouping, Order, RowBatch, ScanPath, local, page_of, rows_of, scan_of, with_inputs};
+use crate::operators::{
+    Grouping, Order, RowBatch, ScanPath, WindowKernels, local, page_of, rows_of, scan_of, with_inputs,
+};
 
 /// Keys are evaluated in batches of about this many rows, since each batch compiles the operators again.
 const BATCH_ROWS: usize = 1 << 16;
@@ -92,18 +96,24 @@ pub(crate) fn aggregate_keys(
                 let own = RowBatch::new(places.map(|place| rows.columns[place].clone()).collect(), rows.count);
                 Transformed::yes(scan_of(own, &scan.projected_schema)?)
             }
-            // Rows arrive in any order, and a window breaks its ties by theirs.
-            (_, LogicalPlan::Window(window)) => {
-                let (input, schema) = (local::evaluate(&window.input)?, window.input.schema());
-                let ordered = scan_of(Order::canonical(&[], schema)?.first(&input, usize::MAX)?, schema)?;
-                Transformed::yes(with_inputs(LogicalPlan::Window(window), vec![ordered])?)
-            }
+            (_, window @ LogicalPlan::Window(_)) => Transformed::yes(with_canonical_ties(window)?),
             (_, other) => Transformed::no(other),
         })
     });
     let mut grouper = grouping.aggregation.grouper();
     local::stream(&input?.data, &mut |rows| grouping.update(&mut grouper, &rows))?;
     Ok(grouper.finish(unit)?)
+}
+
+/// A plan that gives the rows of `window`, whatever the order of its input. Its peers are ordered as they are in stages.
+fn with_canonical_ties(window: LogicalPlan) -> Result<LogicalPlan> {
+    let (input, schema) = (local::evaluate(window.inputs()[0])?, window.inputs()[0].schema().clone());
+    let canonical = Order::canonical(&[], &schema)?;
+    let Some(kernels) = WindowKernels::of(&window).filter(|_| input.count > 0) else {
+        return with_inputs(window, vec![scan_of(canonical.first(&input, usize::MAX)?, &schema)?]);
+    };
+    // Kernels look at the other columns only for rows that are tied, which few are.
+    scan_of(kernels.run(&input, Some(&Order::of_peers(&window)?.unwrap_or(canonical)))?, window.schema())
 }
 
 /// Rows that wait until they are enough for a batch, by their random group. Those of partial keys have none.
@@ -121,11 +131,8 @@ impl WithinKeysProgram {
             self.reader.read(block, &WHOLE, plain, &mut |_| Ok(())).map(|skipped| skipped_records = skipped)
         })?;
         let hashes = hash_keys(&[rows.columns[self.parts.key_place].clone()], rows.count)?;
-        let mut order =
-            Vec::from_iter(hashes.into_iter().zip(0_u32..).map(|(hash, row)| u64::from(hash) << 32 | u64::from(row)));
-        order.sort_unstable();
-        let sorted = rows.take(&order.iter().map(|&it| it as u32).collect::<Vec<_>>().into())?;
-        let page = page_of(order.iter().map(|it| (it >> 32) as u32).collect(), sorted)?;
+        let order = hash_order(&hashes);
+        let page = page_of(order.iter().map(|&row| hashes[row as usize]).collect(), rows.take(&order.into())?)?;
         Ok(MapOutput { page, weight: self.reader.weight(block), skipped_records })
     }
 

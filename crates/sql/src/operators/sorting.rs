@@ -104,7 +104,10 @@ impl Sorting {
                     false => valued.push((value(row as usize), row)),
                 }
             }
-            sort(&mut valued, descending, |one, other| compare(&one.0, &other.0));
+            match comes_in_stretches(&valued, &compare) {
+                true => valued = sorted_by_stretches(&valued, descending, &compare),
+                false => sort(&mut valued, descending, |one, other| compare(&one.0, &other.0)),
+            }
 
             let (first_null, mut place) = if nulls_first { (0, null_rows.len()) } else { (valued.len(), 0) };
             let tie =
@@ -129,6 +132,27 @@ pub(crate) fn sorted_by_values(rows: &RowBatch, numbers: Vec<u32>) -> Result<Vec
     let mut sorting = Sorting::new(numbers);
     sorting.refine(&Vec::from_iter(columns.map(|column| SortColumn { values: column.clone(), options: None })))?;
     Ok(sorting.rows)
+}
+
+/// Whether most of the first `rows` have the value of the row before, as when they have been shuffled by it.
+fn comes_in_stretches<V>(rows: &[(V, u32)], compare: impl Fn(&V, &V) -> Ordering) -> bool {
+    const PROBED_ROWS: usize = 64;
+    (8 * PROBED_ROWS..STEP).contains(&rows.len())
+        && rows[..PROBED_ROWS].windows(2).filter(|it| compare(&it[0].0, &it[1].0).is_eq()).count() > PROBED_ROWS / 2
+}
+
+/// A stable sort that moves each stretch of equal values as one item.
+fn sorted_by_stretches<V: Copy>(
+    rows: &[(V, u32)],
+    descending: bool,
+    compare: impl Fn(&V, &V) -> Ordering,
+) -> Vec<(V, u32)> {
+    let stretches = rows.chunk_by(|one, other| compare(&one.0, &other.0).is_eq());
+    let mut stretches = Vec::from_iter(stretches.map(|equal| (equal[0].0, equal)));
+    sort(&mut stretches, descending, |one, other| compare(&one.0, &other.0));
+    let mut sorted = Vec::with_capacity(rows.len());
+    stretches.iter().for_each(|(_, equal)| sorted.extend_from_slice(equal));
+    sorted
 }
 
 /// A stable sort. Reversing before and after makes it descend, and keeps it stable.
@@ -192,6 +216,19 @@ mod tests {
             assert_eq!(sorting.rows, expected);
             let lengths = expected.chunk_by(|one, other| compare(one, other).is_eq()).map(|tied| tied.len() as u32);
             assert!(lengths.eq(sorting.borders().windows(2).map(|ends| ends[1] - ends[0])));
+        }
+    }
+
+    #[test]
+    fn rows_that_come_in_stretches_are_sorted_stably() {
+        let values = Vec::from_iter((0..3000).map(|row| (mix(0, row / 5) % 100) as i64));
+        for descending in [false, true] {
+            let (mut sorting, options) = (Sorting::new((0..3000).collect()), SortOptions::new(descending, false));
+            let key = SortColumn { values: Arc::new(Int64Array::from(values.clone())), options: Some(options) };
+            sorting.refine(&[key]).unwrap();
+            let mut expected = Vec::from_iter(0..3000_u32);
+            expected.sort_by_key(|&row| if descending { -values[row as usize] } else { values[row as usize] });
+            assert_eq!(sorting.rows, expected);
         }
     }
 }

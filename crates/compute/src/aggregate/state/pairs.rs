@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 use firstlight_storage::simd;
 
 use crate::aggregate::arrays::close_empty_rows;
-use crate::aggregate::radix;
+use crate::ordering::radix;
 
 /// A radix sort of more bits is no quicker than a quicksort of each group.
 const MAX_PAIR_BITS: u32 = 2 * radix::TWO_PASS_BITS;

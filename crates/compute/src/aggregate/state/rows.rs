@@ -13,10 +13,10 @@ use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
 use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::error::failure;
 use crate::aggregate::numbers::to_double;
-use crate::aggregate::radix::counts_to_starts;
 use crate::aggregate::routes::{Routes, RowGroups};
 use crate::aggregate::scatter::count_by_group;
 use crate::error::Result;
+use crate::ordering::radix::counts_to_starts;
 
 /// The rows that pass a filter, and in which none of some arguments is NULL. By default, all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -6,10 +6,10 @@ const MAX_DIGIT_BITS: u32 = 11;
 const BUCKETS: usize = 1 << MAX_DIGIT_BITS;
 
 /// The widest key that two passes sort.
-pub(super) const TWO_PASS_BITS: u32 = 2 * MAX_DIGIT_BITS;
+pub(crate) const TWO_PASS_BITS: u32 = 2 * MAX_DIGIT_BITS;
 
 /// A stable sort by a `key` of at most `bits`.
-pub(super) fn sort<T: Copy + Default>(items: &mut Vec<T>, bits: u32, key: impl Fn(T) -> u64) {
+pub(crate) fn sort<T: Copy + Default>(items: &mut Vec<T>, bits: u32, key: impl Fn(T) -> u64) {
     if items.len() < MIN_ITEMS {
         return items.sort_by_key(|&item| key(item));
     }
@@ -37,7 +37,7 @@ fn scatter<T: Copy>(from: &[T], to: &mut [T], digit: impl Fn(T) -> usize) {
 }
 
 /// A counting sort of the positions in `group_of_row`. Also returns where each group starts, and where the last ends.
-pub(super) fn positions_by_group(group_of_row: &[u32], groups: usize) -> (Vec<u32>, Vec<u32>) {
+pub(crate) fn positions_by_group(group_of_row: &[u32], groups: usize) -> (Vec<u32>, Vec<u32>) {
     let (mut positions, mut starts) = (vec![0; group_of_row.len()], vec![0; groups + 1]);
     // Each group's cursor ends where the next group starts.
     let cursors = &mut starts[1..];
@@ -51,6 +51,6 @@ pub(super) fn positions_by_group(group_of_row: &[u32], groups: usize) -> (Vec<u3
 }
 
 /// An exclusive prefix sum, in place.
-pub(super) fn counts_to_starts(counts: &mut [u32]) {
+pub(crate) fn counts_to_starts(counts: &mut [u32]) {
     counts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
 }

@@ -4,7 +4,7 @@ use firstlight_storage::simd;
 
 /// Replaces each of `bits`, none of which is above `highest`, by how many distinct ones are below it. Returns the last
 /// position of each distinct one.
-pub(super) fn rank(bits: &mut [u32], highest: u32) -> Vec<u32> {
+pub(crate) fn rank(bits: &mut [u32], highest: u32) -> Vec<u32> {
     simd::vectorised(
         #[inline(always)]
         || rank_by_bitmap(bits, highest),
