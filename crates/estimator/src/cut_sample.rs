@@ -5,7 +5,8 @@
 
 use arrow::array::{Array, ArrayRef, Float64Array};
 use firstlight_compute::aggregate::{
-    Aggregation, Formula, GroupCensus, READ_WHOLE, RETIRED, independent_rows, is_level_totals, level_number,
+    Aggregation, Formula, GroupCensus, Observation, READ_WHOLE, RETIRED, independent_rows, is_level_totals,
+    level_number,
 };
 use firstlight_compute::{Coverage, Page, Result};
 use firstlight_model::{BlockId, Chunk, Cut, Level};
@@ -248,6 +249,17 @@ impl<'a> CutSample<'a> {
     /// of rows. It allows for the estimate's rounding.
     pub fn least_count_behind(&self, estimate: f64) -> Option<f64> {
         self.has_whole_level().then(|| (0.999 * estimate - 1.0) / self.scan.scale().max(1.0))
+    }
+
+    /// Whether a group with these `observations` is sure to be estimated by its values so far. It has no sampled row, or
+    /// only those of one key.
+    #[inline]
+    pub fn shows_value_so_far<'o>(&self, observations: impl ExactSizeIterator<Item = Observation<'o>> + Clone) -> bool {
+        let Some(levels) = self.whole_levels.filter(|&levels| levels > 0 && !self.is_narrowing) else { return false };
+        observations.len() == 0
+            || self.keys.is_some()
+                && observations.clone().all(|it| it.block != READ_WHOLE)
+                && may_be_one_key(observations, levels)
     }
 
     /// Every group's measures, given the group's frame.

@@ -71,18 +71,23 @@ pub(super) fn replicate_of(number: BlockId) -> Option<(BlockId, usize)> {
 
 /// How many independently drawn rows one group's observations hold of the first so many `levels`.
 pub fn independent_rows<'a>(observations: impl Iterator<Item = Observation<'a>>, levels: Level) -> f64 {
-    // Most groups have no random groups, and must not pay for clearing their counts.
-    let (mut rows, mut counts) = (0.0, None);
+    // Most groups of a large state are in one random group or none, and must not pay for the counts of all of them.
+    let (mut rows, mut first, mut others) = (0.0, None, None);
     for Observation { block: number, measures } in observations {
         match replicate_of(number) {
-            Some((level, place)) if is_level_totals(level, levels) => {
-                counts.get_or_insert_with(|| Box::new([0.0; REPLICATES]))[place] += measures[0];
-            }
+            Some((level, place)) if is_level_totals(level, levels) => match first.get_or_insert((place, 0.0_f64)) {
+                (own, count) if *own == place => *count += measures[0],
+                _ => others.get_or_insert_with(|| Box::new([0.0; REPLICATES]))[place] += measures[0],
+            },
             None if is_level_totals(number, levels) => rows += measures[0],
             _ => {}
         }
     }
-    rows / counts.as_deref().map_or(1.0, replicates::cluster_size)
+    let Some((place, count)) = first else { return rows };
+    // Rows that are all in one random group are taken for one cluster.
+    let Some(mut counts) = others else { return rows / count.max(1.0) };
+    counts[place] = count;
+    rows / replicates::cluster_size(&counts)
 }
 
 /// The number under which a level's totals are observed.

@@ -12,7 +12,6 @@
 pub(crate) mod answers;
 pub(crate) mod caveats;
 mod census;
-mod count_ranking;
 mod early_answer;
 mod early_rows;
 mod estimator_setup;
@@ -37,6 +36,7 @@ mod settled;
 mod stages;
 pub(crate) mod thinning;
 pub(crate) mod top_k;
+mod total_ranking;
 mod undecided;
 pub(crate) mod union_sample;
 pub(crate) mod units;

@@ -15,10 +15,10 @@ use firstlight_compute::{Page, Pages, budget};
 use firstlight_estimator::CutSample;
 use firstlight_model::Plan;
 
-use super::count_ranking::CountRanking;
 use super::early_rows::EarlyRows;
 use super::partial_result::{CandidateRows, PartialResult, Tally};
 use super::top_k::{ROWS_IN_AN_ESTIMATE, TopK, TopKBuffer};
+use super::total_ranking::TotalRanking;
 use super::undecided::{Judge, LargestGroups};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::membership::Membership;
@@ -48,7 +48,7 @@ pub(crate) struct Reducer {
     early_rows: EarlyRows,
     /// Present if estimates decide which groups are shown.
     pub membership: Option<Membership>,
-    count_ranking: Option<CountRanking>,
+    total_ranking: Option<TotalRanking>,
     reducers: u32,
     /// What each row takes in the coordinator's window function, if the planner has not made sure that they all fit.
     window_row_bytes: Option<u64>,
@@ -69,7 +69,7 @@ impl Reducer {
             regrouping: split.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
             early_rows: EarlyRows::new(&top_k, plan),
             top_k,
-            count_ranking: membership.as_ref().and_then(|membership| CountRanking::of(split, membership)),
+            total_ranking: membership.as_ref().and_then(|membership| TotalRanking::of(split, membership)),
             membership,
             reducers,
             window_row_bytes: (has_window && has_stages).then(|| window_row_bytes(split.reduced_schema())),
@@ -122,7 +122,7 @@ impl Reducer {
             let page = page?;
             groups += page.rows();
             sampled_rows += sample.sampled_rows(aggregation, &page).unwrap_or(0);
-            let candidates = self.count_ranking.as_ref().map(|it| it.candidates((aggregation, sample), &page, &best));
+            let candidates = self.total_ranking.as_ref().map(|it| it.candidates((aggregation, sample), &page, &best));
             let candidates = candidates.transpose()?.flatten().unwrap_or_else(|| page.clone());
             best.offered += page.rows() - candidates.rows();
             let (keys, values) = sample.evaluate(aggregation, &candidates)?;

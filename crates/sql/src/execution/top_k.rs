@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
-use arrow::datatypes::Int64Type;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::LogicalPlan;
 
@@ -175,11 +176,13 @@ impl TopKBuffer<'_> {
         self.held.iter().map(|rows| rows.count).sum()
     }
 
-    /// The first key of a row after which none is in the top k, if that is known and is an integer.
-    pub(crate) fn cut_off(&self) -> Result<Option<i64>> {
+    /// The first key of a row after which none is in the top k, if that is known and is a finite number.
+    pub(crate) fn cut_off(&self) -> Result<Option<f64>> {
         let Some(bound) = &self.bound else { return Ok(None) };
         let keys = self.order.keys(bound)?;
-        Ok(keys.first().and_then(|key| key.values.as_primitive_opt::<Int64Type>()?.iter().next()?))
+        let Some(key) = keys.first().filter(|key| key.values.data_type().is_numeric()) else { return Ok(None) };
+        let value = cast(&key.values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().next().flatten();
+        Ok(value.filter(|value| value.is_finite()))
     }
 
     /// The top k rows, in no particular order.
