@@ -32,5 +32,5 @@ pub use ordering::hash_order;
 pub use page::{HashRange, Page, Pages};
 pub use program::{
     Carried, Changes, Coverage, EarlyResult, MapOutput, Precision, Program, ProgramAnswer, Repeatable, Request,
-    ResultSpill, Stage, StageInput, Task, WindowAnswers, output,
+    ResultSpill, Stage, StageInput, Task, WindowAnswers, output, reduce_in_buckets,
 };

@@ -4,6 +4,7 @@
 //! SQL, users' commands and Rust programs all implement it, so the engine shuffles, checkpoints and recovers them
 //! alike.
 
+mod buckets;
 mod coverage;
 mod job_answer;
 pub mod output;
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use firstlight_model::{BlockId, Chunk, Failure};
 use firstlight_storage::tables::{Fetch, Table};
 
+pub use self::buckets::reduce_in_buckets;
 pub use self::coverage::Coverage;
 pub use self::job_answer::{Carried, Precision, ProgramAnswer, WindowAnswers};
 pub use self::refresh::{Changes, EarlyResult};
@@ -91,6 +93,17 @@ pub trait Program: Send + Sync {
     /// stages.
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes>;
 
+    /// What one [bucket](reduce_in_buckets) of a partition's `state` adds to its exact partial result. It fails permanently
+    /// rather than hold over `bytes_max`, and the partition is then reduced whole.
+    fn reduce_bucket(&self, _state: Pages<'_>, _coverage: &Coverage, _bytes_max: u64) -> Result<Bytes> {
+        Err(no_buckets())
+    }
+
+    /// What [`reduce`](Self::reduce) would give, from the results of all of a partition's `buckets`.
+    fn merge_buckets(&self, _buckets: &[Bytes], _coverage: &Coverage) -> Result<Bytes> {
+        Err(no_buckets())
+    }
+
     /// [`reduce`](Self::reduce) at an incomplete cut, which also says whether a later result can follow from this one.
     fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> Result<EarlyResult> {
         Ok(EarlyResult::alone(self.reduce(state, coverage)?, coverage))
@@ -129,6 +142,10 @@ pub trait Program: Send + Sync {
     ) -> Result<WindowAnswers> {
         Err(Failure::Permanent("this job has no windows".to_owned()))
     }
+}
+
+fn no_buckets() -> Failure {
+    Failure::Permanent("this job reduces only whole partitions".to_owned())
 }
 
 /// Lets runs be merged by a program, although they know nothing of programs.

@@ -63,11 +63,30 @@ pub(super) fn next_step(inputs: &[Run], reached: u64, added_bytes: u64, budget: 
     let edge_bytes: u64 = spilled.map(|run| run.statistics().largest_page_bytes).sum();
     let step_bytes = budget.step_bytes.max(4 * added_bytes).max(4 * edge_bytes);
 
-    let first = inputs.iter().filter_map(|run| run.statistics().first_hashes.first()).min().map_or(0, |&it| it.into());
-    let past_last = inputs.iter().map(|run| run.statistics().past_last_hash).max().unwrap_or(first);
+    let HashRange { start: first, end: past_last } = hashes_in(inputs);
     let width = (past_last - first).div_ceil((total_bytes(inputs) / step_bytes).max(1));
     let end = reached.max(first) + width;
     HashRange { start: reached, end: if end < past_last { end } else { HashRange::ALL.end } }
+}
+
+/// See [`Snapshot::buckets`](super::Snapshot::buckets).
+pub(super) fn buckets(runs: &[Run], most: usize) -> Vec<HashRange> {
+    // A page on the edge of two buckets is decoded for both.
+    let edge_bytes: u64 = runs.iter().map(|run| run.statistics().largest_page_bytes).sum();
+    let least_bytes = runs.first().map_or(1, |run| run.run_store().budget().step_bytes).max(4 * edge_bytes);
+    let (count, hashes) = ((total_bytes(runs) / least_bytes).min(most as u64).max(1), hashes_in(runs));
+    let start_of = |bucket: u64| match bucket {
+        0 => 0,
+        _ if bucket == count => HashRange::ALL.end,
+        _ => hashes.start + (hashes.end - hashes.start) * bucket / count,
+    };
+    (0..count).map(|bucket| HashRange { start: start_of(bucket), end: start_of(bucket + 1) }).collect()
+}
+
+/// From the first hash of any of `runs` to just past the last.
+fn hashes_in(runs: &[Run]) -> HashRange {
+    let start = runs.iter().filter_map(|run| run.statistics().first_hashes.first()).min().map_or(0, |&it| it.into());
+    HashRange { start, end: runs.iter().map(|run| run.statistics().past_last_hash).max().unwrap_or(start) }
 }
 
 pub(super) fn total_bytes(runs: &[Run]) -> u64 {

@@ -20,6 +20,7 @@
 //! | A reducer, at a cut | [`RunSet::add`] for each slice, then [`RunSet::read_and_compact`] |
 //! | A reducer, at a cut that adds little | [`Addition::before_and_after`], then [`RunSet::merge_smallest`] |
 //! | A reducer, at a cut that cannot change its result | [`Snapshot::read_unmerged`] of the new slices, then [`RunSet::compact`] |
+//! | A reducer, at the last cut | [`Snapshot::read`] of each of the [`Snapshot::buckets`], on any thread |
 //! | A node that serves a recovery | [`Snapshot::join`] over its retained runs, then [`Snapshot::read`] |
 //!
 //! Every call is synchronous, and knows nothing of a page beyond its hashes and a [`Combine`]. A read never

@@ -3,7 +3,7 @@
 use firstlight_model::{Failure, Label};
 
 use super::accounting::{Purpose, Usage};
-use super::compaction::total_bytes;
+use super::compaction::{buckets, total_bytes};
 use super::merge::{Combine, merge};
 use super::run::Run;
 use crate::error::Result;
@@ -72,6 +72,11 @@ impl Snapshot {
     /// The fully combined rows in `range`, as pages of bounded size. The pages end at the first error.
     pub fn read<'a>(&self, range: HashRange, combiner: impl Combine + 'a) -> Pages<'a> {
         merge(self.runs.clone(), range, combiner)
+    }
+
+    /// Divides all hashes into at `most` so many ranges, which hold about equal parts of the state, and are worth reading apart.
+    pub fn buckets(&self, most: usize) -> Vec<HashRange> {
+        buckets(&self.runs, most)
     }
 
     /// The pages of each run in turn. A key may be in several, and the hashes start again with each run.

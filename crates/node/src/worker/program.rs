@@ -94,6 +94,14 @@ impl Program for YieldingProgram {
         self.program.reduce(self.pausing(state), coverage)
     }
 
+    fn reduce_bucket(&self, state: Pages<'_>, coverage: &Coverage, bytes_max: u64) -> Result<Bytes> {
+        self.program.reduce_bucket(self.pausing(state), coverage, bytes_max)
+    }
+
+    fn merge_buckets(&self, buckets: &[Bytes], coverage: &Coverage) -> Result<Bytes> {
+        self.program.merge_buckets(buckets, coverage)
+    }
+
     fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> Result<EarlyResult> {
         let result = budget::for_early_answer(|| self.program.reduce_early(self.pausing(state), coverage))?;
         Ok(result.unwrap_or_else(|| EarlyResult::alone(WITHHELD.clone(), coverage)))

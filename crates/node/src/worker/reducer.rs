@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_compute::runs::{Purpose, Run, RunSet, RunStore};
 use firstlight_compute::windows::forget_before;
-use firstlight_compute::{HashRange, Program, Result};
+use firstlight_compute::{HashRange, Program, Result, reduce_in_buckets};
 use firstlight_protocol::Commit;
 
 use super::data::{Data, snapshot_of};
@@ -36,6 +36,7 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
     let windows = job.plan.continuous.as_ref().zip(commit.window_close.as_ref());
     let first_pane = windows.map(|(continuous, close)| continuous.windowing.panes_of(close.closed.start).start);
 
+    let threads = if commit.complete { scope.threads_for_a_partition() } else { 1 };
     let _permit = if commit.complete { scope.last_evaluations.acquire().await.ok() } else { None };
     let task = move || {
         if let Some(first_pane) = first_pane {
@@ -55,7 +56,8 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
         let program = program.at(&coverage);
         // Keeping the merged pages makes the next cut cheaper, but after the last cut there is none.
         if commit.complete {
-            return Ok((state.clone(), program.reduce(state.snapshot().read(HashRange::ALL, &program), &coverage)?));
+            let result = reduce_in_buckets(Arc::new(program), &state.snapshot(), &coverage, &run_store, threads)?;
+            return Ok((state, result));
         }
         let (state, result) = match change {
             Some(change) => change.reduce(state, &run_store, &program, &coverage)?,

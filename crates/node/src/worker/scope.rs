@@ -91,6 +91,12 @@ impl JobScope {
         if is_kept { partial_result } else { WITHHELD.clone() }
     }
 
+    /// How many threads may share one partition's last pass. Where each has a partition of its own, sharing would only add work.
+    pub(super) fn threads_for_a_partition(&self) -> usize {
+        let in_cluster: u32 = self.membership.members().iter().map(|member| member.threads).sum();
+        if self.job.plan.reducers < in_cluster { self.pool().threads() } else { 1 }
+    }
+
     pub(super) fn is_user_code(&self) -> bool {
         self.job.plan.work.is_user_code()
     }

@@ -38,7 +38,7 @@ pub(crate) struct AnswerBuilder {
     pub(super) reducer: Reducer,
     finisher: Finisher,
     /// Absent if the coordinator's operators need all their rows at once.
-    large_result: Option<LargeResult>,
+    pub(super) large_result: Option<LargeResult>,
     analysis: IntervalAnalysis,
     pub(super) derived: Option<DerivedColumns>,
     weighted_sums: Vec<WeightedSum>,

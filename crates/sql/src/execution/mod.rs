@@ -10,6 +10,7 @@
 //! Invariant: the exact answer, including the order of its rows, does not depend on the number of maps or reducers.
 
 pub(crate) mod answers;
+mod buckets;
 pub(crate) mod caveats;
 mod census;
 mod early_answer;

@@ -118,6 +118,14 @@ impl Program for SampledProgram {
         }
     }
 
+    fn reduce_bucket(&self, state: Pages<'_>, _: &Coverage, bytes_max: u64) -> firstlight_compute::Result<Bytes> {
+        Ok(self.answers.reduce_bucket(&self.mapper.grouping, self.aggregated(state), bytes_max)?)
+    }
+
+    fn merge_buckets(&self, buckets: &[Bytes], _: &Coverage) -> firstlight_compute::Result<Bytes> {
+        Ok(self.answers.merge_buckets(buckets)?)
+    }
+
     fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<EarlyResult> {
         let state = self.aggregated(state);
         match &self.whole_keys {

@@ -79,6 +79,17 @@ impl Reducer {
 
     /// Builds a partial result in which nothing is scaled.
     pub(crate) fn plain(&self, grouping: &Grouping, state: Pages<'_>, exact: bool) -> Result<PartialResult> {
+        self.plain_within(grouping, state, exact, u64::MAX)
+    }
+
+    /// The same, but it fails rather than hold over `bytes_max`.
+    pub(super) fn plain_within(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        exact: bool,
+        bytes_max: u64,
+    ) -> Result<PartialResult> {
         let (mut groups, mut best, mut regrouped) = (0, self.top_k.start(exact), Vec::new());
         for page in state {
             let page = page?;
@@ -89,6 +100,7 @@ impl Reducer {
             })?;
             self.check_size(best.held_bytes)?;
             self.check_regrouped(&regrouped, exact)?;
+            check_bucket(best.held_bytes, &regrouped, bytes_max)?;
             if !exact {
                 self.check_early_rows(&best)?;
             }
@@ -183,7 +195,7 @@ impl Reducer {
         Ok(PartialResult { scaled: state_of(regrouping, &scaled)?, plain: state_of(regrouping, &plain)?, ..partial })
     }
 
-    fn check_size(&self, bytes: usize) -> Result<()> {
+    pub(super) fn check_size(&self, bytes: usize) -> Result<()> {
         if bytes > self.max_bytes { Err(too_many_rows()) } else { Ok(()) }
     }
 
@@ -211,7 +223,7 @@ impl Reducer {
 
     /// Fails if the coordinator could not hold as much of a second aggregate's state from every partition. Partial results
     /// arrive there outside any query's budget, so they must be stopped here.
-    fn check_regrouped(&self, pages: &[Page], exact: bool) -> Result<()> {
+    pub(super) fn check_regrouped(&self, pages: &[Page], exact: bool) -> Result<()> {
         let of_node = self.share_of_node(if exact { NODE_PARTS_FOR_REGROUPED } else { NODE_PARTS_FOR_EARLY_REGROUPED });
         if pages.iter().map(used_bytes).sum::<u64>() <= of_node.min(self.max_bytes as u64) {
             return Ok(());
@@ -241,6 +253,12 @@ impl Reducer {
         })?;
         Ok(passed)
     }
+}
+
+/// Fails if the rows and the aggregate `state` that a bucket has given so far take over `bytes_max`.
+pub(super) fn check_bucket(rows_bytes: usize, state: &[Page], bytes_max: u64) -> Result<()> {
+    let fits = rows_bytes as u64 + state.iter().map(used_bytes).sum::<u64>() <= bytes_max;
+    if fits { Ok(()) } else { Err(Error::refusal("a bucket's result is too large to wait for the others")) }
 }
 
 /// The state of a second aggregate, as the coordinator is sent it.

@@ -28,6 +28,7 @@ use super::caveats::Caveats;
 use super::estimator_setup::estimator_with;
 use super::outer_aggregate::{OuterAggregate, OuterState};
 use super::outgrown_keys::KeySizes;
+use super::reducer::check_bucket;
 use super::sampled_scan::sample_of;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
@@ -136,8 +137,8 @@ impl WithinKeysProgram {
         Ok(MapOutput { page, weight: self.reader.weight(block), skipped_records })
     }
 
-    fn aggregate(&self, state: Pages<'_>, coverage: &Coverage) -> Result<OuterState<Vec<Page>>> {
-        let (mut pages, mut waiting) = (OuterState::default(), Waiting::default());
+    fn aggregate(&self, state: Pages<'_>, coverage: &Coverage, bytes_max: u64) -> Result<OuterState<Vec<Page>>> {
+        let (mut pages, mut waiting) = (OuterState::<Vec<Page>>::default(), Waiting::default());
         let rows_max = if coverage.complete { BATCH_ROWS } else { WAITING_ROWS_MAX };
         let mut key_sizes = self.key_sizes.clone().filter(|_| !coverage.complete);
         for page in state {
@@ -151,6 +152,7 @@ impl WithinKeysProgram {
             }
             if waiting.rows >= rows_max {
                 self.fold(std::mem::take(&mut waiting), &mut pages, coverage)?;
+                check_bucket(0, &pages.whole, bytes_max)?;
             }
         }
         self.fold(waiting, &mut pages, coverage).map(|()| pages)
@@ -208,11 +210,20 @@ impl Program for WithinKeysProgram {
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes, Failure> {
-        self.outer.encode(self.aggregate(state, coverage), coverage)
+        self.outer.encode(self.aggregate(state, coverage, u64::MAX), coverage)
+    }
+
+    fn reduce_bucket(&self, state: Pages<'_>, coverage: &Coverage, bytes_max: u64) -> Result<Bytes, Failure> {
+        self.outer.encode(self.aggregate(state, coverage, bytes_max), coverage)
+    }
+
+    fn merge_buckets(&self, buckets: &[Bytes], coverage: &Coverage) -> Result<Bytes, Failure> {
+        let whole = buckets.iter().map(|bucket| self.outer.of_whole_keys(bucket)).collect::<Result<Vec<_>>>();
+        self.outer.encode(whole.map(|whole| OuterState { whole, ..OuterState::default() }), coverage)
     }
 
     fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> Result<EarlyResult, Failure> {
-        let outcome = self.aggregate(state, coverage);
+        let outcome = self.aggregate(state, coverage, u64::MAX);
         let levels = usize::from(self.scan.whole_levels(&coverage.cut));
         let is_settled = outcome.is_ok() && levels == self.scan.levels().len() && !self.outer.needs_partial_keys();
         Ok(EarlyResult { is_settled, ..EarlyResult::alone(self.outer.encode(outcome, coverage)?, coverage) })

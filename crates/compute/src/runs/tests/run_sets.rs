@@ -180,3 +180,17 @@ fn a_writer_refuses_pages_out_of_order_and_then_cannot_finish() {
     assert_transient(writer.push(page.within(HashRange::of(2, 3))), "out of order");
     assert_transient(writer.finish(), "out of order");
 }
+
+#[test]
+fn the_buckets_of_a_snapshot_have_each_row_once_and_are_about_equal() {
+    let (run_store, _folder) = run_store(MIB, u64::MAX);
+    let lists = ChunkLists::new(120_000, 1 << 40);
+    let partition = page(&lists.rows([0])).within(HashRange::of(1, 2));
+    let run = Run::write(&run_store, Purpose::Reducing, [Ok(partition)]).unwrap();
+    let snapshot = Snapshot::new(label(0..1), run);
+    let read = |bucket| collect(snapshot.read(bucket, &lists)).unwrap();
+    let parts = Vec::from_iter(snapshot.buckets(2).into_iter().map(read));
+    assert!(parts.len() == 2 && parts.iter().all(|part| part.len() > 29_000));
+    assert!(parts.into_iter().flatten().eq(read(HashRange::ALL)));
+    assert_eq!(Snapshot::default().buckets(8), [HashRange::ALL]);
+}
