@@ -12,13 +12,17 @@ from pathlib import Path
 import pytest
 
 from support import data, endless, words
-from support.binary import Firstlight
+from support.binary import REUSE, Firstlight
 from support.cluster import STORES, Cluster, running_cluster
 from support.folders import in_memory_if_roomy
 from support.oracle import Oracle
 from support.tables import Tables
 
 pytest_plugins = ["runner.durations", "runner.failures", "runner.known_bugs", "runner.lanes", "runner.scheduling"]
+
+# Nodes keep memos and find them, but compute everything all the same, and compare. So a repeated query is as costly
+# as its first run, and every repeat in the suite checks that a memo's name covers all that it depends on.
+os.environ.setdefault(REUSE, "check")
 
 Maker = Callable[[Path], Tables]
 

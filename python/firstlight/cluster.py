@@ -73,6 +73,8 @@ class Options(TypedDict, total=False):
     blocking: bool
     # Off by default: see `Options::receipt` in crates/model/src/plan.rs.
     receipt: bool
+    #: False computes everything, even what an earlier job has computed of the same data.
+    reuse: bool
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,8 @@ from support.events import Event, parse_events
 RELEASE_BUILD = Path(__file__).resolve().parents[2] / "target" / "release" / "firstlight"
 #: For the environment of a Python that is to import the package from the clone.
 WITH_PACKAGE = {"PYTHONPATH": str(RELEASE_BUILD.parents[2] / "python")}
+#: Says whether nodes reuse work. Benchmarks must not, so it is off unless it is set. `conftest.py` sets it.
+REUSE = "FIRSTLIGHT_REUSE"
 
 
 def flags(**options) -> list[str]:
@@ -36,7 +38,7 @@ class Firstlight:
     def environment(self) -> dict[str, str]:
         """The caller's own cluster must never be reached by accident, so its variables are dropped."""
         inherited = {name: value for name, value in os.environ.items() if not name.startswith("FIRSTLIGHT_")}
-        return inherited | pause_points.ENABLING | self.variables
+        return inherited | pause_points.ENABLING | {REUSE: os.environ.get(REUSE, "off")} | self.variables
 
     def command(self, *words, **options) -> list[str]:
         return [str(self.path), *map(str, words), *flags(**options)]

@@ -83,6 +83,9 @@ async fn start_in(folder: &Path, token: &str) -> Result<Node> {
     let mut settings = Settings::new("local".into(), folder.join("node"), folder.join("shared"), token.into());
     settings.memory = machine::memory_for_nodes()?;
     settings.allow_output = vec!["/".into()];
+    if let Ok(mode) = std::env::var("FIRSTLIGHT_REUSE") {
+        settings.reuse = mode.parse().map_err(|why| anyhow::anyhow!("FIRSTLIGHT_REUSE is {mode:?}: {why}"))?;
+    }
     allocator::keep_within(settings.memory)?;
     firstlight_server::start(settings).await
 }

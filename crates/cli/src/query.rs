@@ -123,6 +123,9 @@ pub struct Tuning {
     // Off by default: see `Options::receipt` in crates/model/src/plan.rs.
     #[arg(long)]
     receipt: bool,
+    /// Compute everything, even what an earlier job has computed of the same data
+    #[arg(long)]
+    no_reuse: bool,
 }
 
 fn parse_named_value(text: &str) -> Result<(String, String), &'static str> {
@@ -202,8 +205,8 @@ impl QueryArguments {
 impl Tuning {
     /// These options, and the defaults of the others.
     pub fn options(&self) -> Options {
-        let Tuning { maps, reducers, small_rows, seed, blocking, receipt } = *self;
-        Options { maps, reducers, small_rows, seed, blocking, receipt, ..Options::default() }
+        let Tuning { maps, reducers, small_rows, seed, blocking, receipt, no_reuse } = *self;
+        Options { maps, reducers, small_rows, seed, blocking, receipt, reuse: !no_reuse, ..Options::default() }
     }
 }
 

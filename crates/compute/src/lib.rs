@@ -9,6 +9,7 @@
 //! | [`budget`] | Accounts for each query's working memory, and the points at which its tasks yield or stop |
 //! | [`aggregate`] | `GROUP BY` state as pages, with exact and order-independent merging |
 //! | [`runs`] | Sorted sequences of pages: labelling, merging, spilling and encoding them |
+//! | [`memos`] | Mapped pages that a node keeps for later jobs |
 //! | [`answer`] | An answer's rows, as Arrow and as JSON |
 //! | `program` | The [`Program`] and [`Stage`] traits, and what their methods take and return |
 //! | [`windows`] | Runs a program once for each window of a stream |
@@ -18,6 +19,7 @@ pub mod answer;
 pub mod budget;
 pub mod digest;
 mod error;
+pub mod memos;
 mod page;
 mod program;
 pub mod runs;

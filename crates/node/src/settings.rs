@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use firstlight_compute::memos::{Memos, Reuse};
 use firstlight_compute::runs::Limits;
 use firstlight_protocol::Timeouts;
 use firstlight_storage::objects::CacheSize;
@@ -143,6 +144,11 @@ pub struct Settings {
     #[arg(long)]
     pub cache: Option<ByteSize>,
 
+    /// Whether queries use what earlier ones have computed here: `on`, `off`, or `check`, which computes it again all the
+    /// same, and fails a query if the two differ.
+    #[arg(long, env = "FIRSTLIGHT_REUSE", hide_env_values = true, value_name = "MODE", default_value = "on")]
+    pub reuse: Reuse,
+
     /// Multiplies every timeout after which a node is taken to be dead or slow. Give every node the same.
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = timeout_scale)]
     pub timeout_scale: f64,
@@ -220,6 +226,7 @@ impl Settings {
             saved_tables: None,
             kept_records: DEFAULT_KEPT_RECORDS,
             cache: None,
+            reuse: Reuse::On,
             timeout_scale: 1.0,
         }
     }
@@ -266,6 +273,11 @@ impl Settings {
     /// An empty cache of columns. It gives way before the heap is so large that the allocator stops keeping freed memory.
     pub(crate) fn column_cache(&self) -> DecodedColumns {
         DecodedColumns::new(self.decoded_bytes()).within_heap_of(self.memory.as_u64() / 3 * 2)
+    }
+
+    /// An empty cache of memos. Like that of columns, it gives way to state. The smallest nodes have none.
+    pub(crate) fn memos(&self) -> Memos {
+        Memos::new(self.reuse, self.memory.as_u64().saturating_sub(ByteSize::mib(512).as_u64()) / 6)
     }
 
     /// How much of the disk the cache may take, and how much memory in its place.

@@ -82,6 +82,7 @@ impl Registry {
             constants: Vec::new(),
             is_private: false,
             explanation: None,
+            known_answer: None,
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

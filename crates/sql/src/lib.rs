@@ -42,6 +42,7 @@
 //! | `receipt` | The blocks of each chunk, for clients that check early answers |
 //! | `bad_records` | The count of the records that were skipped in tables that are read whole |
 //! | `mixed_zones` | The refusal of files whose times a query's zone would move |
+//! | `known_answer` | The plan of a query that an earlier job has answered |
 //! | `explain` | A plan, described for people |
 
 mod analysis;
@@ -50,6 +51,7 @@ mod continuous;
 mod error;
 mod execution;
 mod explain;
+mod known_answer;
 mod language;
 mod mixed_zones;
 mod operators;
@@ -69,6 +71,7 @@ use datafusion::common::DFSchema;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::Dialect;
 pub use firstlight_compute::Request;
+use firstlight_compute::memos::{MemoName, Memos};
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Program, Result, ResultSpill};
 use firstlight_model::{Failure, Plan, Windowing, Work};
@@ -77,6 +80,7 @@ use firstlight_storage::tables::Table;
 pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
+pub use self::known_answer::{FindAnswer, may_reuse_answer};
 pub use self::language::{
     Description, KEY_COLUMN, SYSTEM_JOBS, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, check_inlining, costly_calls,
     may_read_the_clock, round_casts_to_integers, type_limiter, walk, with_views,
@@ -140,18 +144,37 @@ pub struct Planned {
     pub joined: Vec<JoinedRows>,
     /// What [`load`] can reuse on this node.
     pub derivation: Option<Box<Derivation>>,
+    /// The name under which this node is to keep the job's exact answer, if any.
+    pub answer_name: Option<MemoName>,
 }
 
 /// Like [`plan`], with all else that a submit needs to know of the query.
 pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
+    plan_unless_answered(request, tables, None)
+}
+
+/// Like [`plan_in_full`], but if `find` has the query's exact answer, the job just gives that.
+pub fn plan_unless_answered(request: &Request, tables: &Tables, find: Option<FindAnswer<'_>>) -> Result<Planned> {
     let planned = Query::new(request, tables).and_then(|query| {
+        let answer_name = if find.is_some() { known_answer::name_of(request, &query, tables)? } else { None };
+        if let Some(rows) = find.zip(answer_name).and_then(|(find, name)| find(name)) {
+            let (plan, answer_schema) =
+                (known_answer::plan(request, &query, tables, &rows), Some(query.schema_with_keys()));
+            return Ok(Planned { plan, answer_schema, joined: Vec::new(), derivation: None, answer_name: None });
+        }
         let (_, plan) = with_constants(request, query.clone(), tables)?;
         refuse_lost_branches(&plan, tables)?;
         let (schema, joined) = match query.window_call {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
             None => (query.schema_with_keys(), Vec::new()),
         };
-        Ok(Planned { derivation: Derivation::keep(query, &plan, tables), plan, answer_schema: Some(schema), joined })
+        Ok(Planned {
+            derivation: Derivation::keep(query, &plan, tables),
+            plan,
+            answer_schema: Some(schema),
+            joined,
+            answer_name,
+        })
     });
     planned.map_err(|error| error.pointing_into(&request.sql))
 }
@@ -200,20 +223,25 @@ pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> P
 }
 
 /// Compiles a stored plan into its program. `tables` must hold the tables that the plan pins, at the pinned versions.
+/// Its mappers use and add to any `memos`, which changes only their speed.
 pub fn load(
     plan: &Plan,
     tables: &Tables,
     result_spill: &ResultSpill,
     derivation: Option<Box<Derivation>>,
+    memos: Option<Arc<Memos>>,
 ) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
+    if let Some(rows) = &plan.known_answer {
+        return program::of_known_answer(rows.clone().into());
+    }
     (derivation.and_then(|derivation| derivation.reuse(plan, tables)))
         .map_or_else(|| Query::of_job(sql, tables, plan), Ok)
         .and_then(|query| Constants::restore(query, plan))
         .and_then(|query| match plan.planner.is_within_keys {
             true => execution::within_keys::load(query, plan),
             false => forms::restore(query, plan)
-                .and_then(|(query, physical)| program::load(query, physical, plan, result_spill)),
+                .and_then(|(query, physical)| program::load(query, physical, plan, result_spill, memos)),
         })
         .map_err(|error| error.pointing_into(sql))
 }

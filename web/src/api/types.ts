@@ -55,7 +55,7 @@ export type JobEvent =
   | { type: "status"; state: string; message: string; place?: number }
   | { type: "error"; message: string; resubmit?: boolean };
 
-export type Submission = { sql: string; every?: string; until_error?: string; time_zone?: string };
+export type Submission = { sql: string; every?: string; until_error?: string; time_zone?: string; reuse?: boolean };
 export type Holder = { user: string; role: string };
 export type Table = {
   name: string;

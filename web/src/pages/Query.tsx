@@ -20,6 +20,9 @@ const REFRESH = "250ms";
 const CATALOG_PERIOD_MS = 15_000;
 const SPARED_PERIOD_MS = 2_000;
 
+/** Stands in place of an error to stop at: the query runs to its end, and reuses no earlier job's work. */
+const ANEW = "anew";
+
 /** The job being watched. It outlives this component, so visiting another page loses none of the job's history. */
 export const watched = signal<Watch | null>(null);
 
@@ -39,7 +42,8 @@ export function watch(asked: string | Submission | null) {
 }
 
 function submit(sql: string, untilError = "", timeZone?: string) {
-  const submission = { sql, every: REFRESH, until_error: untilError || undefined, time_zone: timeZone };
+  const ending = untilError === ANEW ? { reuse: false } : { until_error: untilError || undefined };
+  const submission = { sql, every: REFRESH, ...ending, time_zone: timeZone };
   if (watched.peek()?.makesNeedless(submission)) return;
   location.hash = "/";
   watch(submission);
@@ -137,6 +141,7 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
               {["10%", "5%", "2%", "1%"].map((error) => (
                 <option value={error}>until within ±{error}</option>
               ))}
+              <option value={ANEW}>until exact, anew</option>
             </select>
             <SaveButton sql={() => editor.current!.state.doc.toString()} />
           </div>

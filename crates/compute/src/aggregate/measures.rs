@@ -96,7 +96,7 @@ impl Formula {
 }
 
 /// What a chunk's page records for the estimator, beside its state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Observe {
     /// Each group's totals, as those of the block, or other sampling unit, that has this number.
     Block(BlockId),

@@ -79,6 +79,18 @@ impl Aggregation {
         self.page(columns)
     }
 
+    /// The page of one of a table's own blocks, which observed nothing, as it would be if it had [observed](Observe::Block) that.
+    pub fn observed_as(&self, page: Page, block: BlockId) -> Result<Page> {
+        if !self.observable || page.rows() == 0 {
+            return Ok(page);
+        }
+        let mut columns = page.batch().columns().to_vec();
+        columns.pop();
+        // Every group of such a page has rows.
+        columns.push(measures::observe(&[(block, self.totals(&page))], &vec![1; page.rows()])?);
+        self.page(columns)
+    }
+
     /// The same page without the groups that have only [retired](moments::RETIRED) rows. A cut has such groups if it holds
     /// one of the table's blocks, but not yet all of the sample. Groups that only a census has met are left out too.
     pub fn without_empty_groups(&self, page: Page) -> Result<Page> {

@@ -203,6 +203,7 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         constants: Vec::new(),
         is_private: false,
         explanation: None,
+        known_answer: None,
         observed_ranks,
     }
 }

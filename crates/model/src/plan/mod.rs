@@ -8,6 +8,7 @@ mod work;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +83,9 @@ pub struct Plan {
     /// For `EXPLAIN ANALYZE`, how the query runs. The job answers with this and its profile, in place of its rows.
     #[serde(deserialize_with = "stored::since::<7, _, _>")]
     pub explanation: Option<String>,
+    /// The exact answer as Arrow, if an earlier job has given it for the same versions of the tables. There are then no chunks.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    pub known_answer: Option<Bytes>,
 }
 
 impl Plan {

@@ -60,6 +60,10 @@ pub struct Options {
     // outruns a sparse sample of such a table (journal/244-the-neediest-blocks-first.md).
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub neediest_first: bool,
+    /// Use what earlier jobs have computed of the same data, and keep what this one computes. The answer is the same either way.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    #[schema(default = true)]
+    pub reuse: bool,
 }
 
 impl Default for Options {
@@ -79,6 +83,7 @@ impl Default for Options {
             since: None,
             time_zone: None,
             neediest_first: false,
+            reuse: true,
         }
     }
 }

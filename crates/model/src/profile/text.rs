@@ -24,7 +24,7 @@ impl Cause {
 impl Profile {
     /// The whole profile, line by line.
     pub fn lines(&self) -> Vec<String> {
-        let Usage { rows, messages, wait_us, .. } = self.total;
+        let Usage { rows, reused_chunks, reused_answers, messages, wait_us, .. } = self.total;
         let moments = [("planned", Some(self.planned_us))]
             .into_iter()
             .chain([("first estimate", self.first_estimate_us), ("usable", self.usable_us)])
@@ -46,6 +46,10 @@ impl Profile {
             format!("Sent: {sent}, and {messages} messages. Spilled: {spilled}. Peak memory on a node: {peak}."),
             format!("Waited, over all nodes: {}.", waits(wait_us)),
         ];
+        lines.extend(
+            (reused_chunks > 0).then(|| format!("Reused: {reused_chunks} chunks that earlier jobs had mapped.")),
+        );
+        lines.extend((reused_answers > 0).then(|| "Reused: the whole answer of an earlier job.".to_owned()));
         lines.extend(self.lag_us.map(|lag_us| format!("Behind its stream by {}.", time(lag_us))));
         lines.extend(self.findings.iter().map(|finding| finding.message.clone()));
         for table in [self.table_of_phases(), self.table_of_nodes()] {

@@ -44,6 +44,10 @@ counters! {
         wait_us: Waits,
         /// Rows of tables that were read, before any filter.
         rows: u64,
+        /// Chunks that were not read, since an earlier job had left their output.
+        reused_chunks: u64,
+        /// 1 if the job gave the answer that an earlier one had left.
+        reused_answers: u64,
         /// Bytes of columns that were found in memory, packed.
         memory_bytes: u64,
         /// Bytes that were read from local files, or from the cache on the node's disk.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use firstlight_compute::Precision;
+use firstlight_compute::{Precision, ProgramAnswer};
 use firstlight_model::profile::WorkPhase;
 use firstlight_model::saved::Draft;
 use firstlight_model::{Failure, SourceCheck};
@@ -348,6 +348,9 @@ impl CoordinatorRunner {
         if commit.complete && job.plan.options.output.is_some() && finished.written.is_none() {
             return Err(Failure::Permanent("this program writes no files; run it without an output".to_owned()));
         }
+        if commit.complete {
+            self.keep_answer(&job, &finished)?;
+        }
         if job.plan.explanation.is_some() {
             // Nobody will read these rows. If they stay, they are collected with the job.
             OptionFuture::from(finished.spilled.take().as_deref().map(|key| self.records.store().delete(key))).await;
@@ -361,6 +364,14 @@ impl CoordinatorRunner {
         let skipped = self.with_shared_store(|| self.skipped_in_whole_tables(&job, commit.complete)).await?;
         answer.skipped_records = Some(answer.skipped_records.unwrap_or(0) + skipped).filter(|&skipped| skipped > 0);
         Ok(FinishedCut { answer: Some(answer), external_rows, verdict })
+    }
+
+    /// Keeps an exact answer for later jobs. Their plans will hold it, so it must be fit for the metadata store.
+    fn keep_answer(&self, job: &Job, finished: &ProgramAnswer) -> Result<(), Failure> {
+        let is_small = finished.spilled.is_none()
+            && (1..=self.inline_result_bytes).contains(&(finished.rows.bytes().len() as u64));
+        let name = job.answer_name.lock().filter(|_| is_small);
+        name.map_or(Ok(()), |name| self.catalog.memos().keep_answer(name, &finished.rows))
     }
 
     /// How many bad records a query skips outside its chunks, whose own are counted in the commit.

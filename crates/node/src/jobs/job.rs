@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use arrow::datatypes::SchemaRef;
 use firstlight_compute::Coverage;
 use firstlight_compute::budget::Meter;
+use firstlight_compute::memos::MemoName;
 use firstlight_model::api::JobSummary;
 use firstlight_model::{JobId, Partition, Plan, abridge};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
@@ -33,6 +34,8 @@ pub(crate) struct Job {
     pub(crate) answer_schema: OnceCell<SchemaRef>,
     /// If this node planned the job, what loading it can reuse.
     pub(crate) derivation: Mutex<Option<Box<Derivation>>>,
+    /// If this node planned the job, the name under which it keeps the exact answer.
+    pub(crate) answer_name: Mutex<Option<MemoName>>,
     /// How many bad records the tables that a continuous query joins to have. It is set before the program is.
     pub(crate) skipped_in_joined: OnceLock<u64>,
     /// What the job has used on this node.
@@ -146,6 +149,7 @@ impl Jobs {
             ended: CancellationToken::new(),
             answer_schema: OnceCell::new(),
             derivation: Mutex::default(),
+            answer_name: Mutex::default(),
             skipped_in_joined: OnceLock::new(),
             meter: Meter::default(),
             loaded: Mutex::default(),

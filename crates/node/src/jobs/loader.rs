@@ -147,7 +147,10 @@ impl ProgramLoader {
         // Loading reads the tables that are joined whole, and so may wait for an object store.
         let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
         let derivation = job.derivation.lock().take();
-        let load = move || sql::load(&plan, &tables, &result_spill, derivation);
+        // Whether a later job was quick would tell its user something of a private one.
+        let memos =
+            Some(self.catalog.memos().clone()).filter(|it| it.is_enabled() && plan.options.reuse && !plan.is_private);
+        let load = move || sql::load(&plan, &tables, &result_spill, derivation, memos);
         self.pool.run_reading(Priority::Answer(job.id), self.account(job, WorkPhase::Load), may_wait, load).await
     }
 

@@ -84,6 +84,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, pilot: &
         constants: Vec::new(),
         is_private: false,
         explanation: None,
+        known_answer: None,
         continuous: None,
     }
 }

@@ -165,13 +165,20 @@ impl Node {
         let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
         limit_cached_footers(index_bytes / 2);
         let quota = settings.saved_table_bytes();
-        let catalog =
-            Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache, quota));
+        let catalog = Arc::new(Catalog::new(
+            meta.clone(),
+            store.clone(),
+            streams.clone(),
+            (columns, settings.memos()),
+            index_bytes,
+            cache,
+            quota,
+        ));
         let (spill_runs, caches, limit_bytes) = (run_store.spiller(), Arc::downgrade(&catalog), budget.limit_bytes());
         budget.spill_with(move |lacking_bytes| {
             // What is only reserved is not in the heap yet, so the cache would not shrink for it by itself.
             if let Some(catalog) = caches.upgrade().filter(|_| lacking_bytes < limit_bytes) {
-                catalog.decoded().resize_for(limit_bytes + lacking_bytes);
+                catalog.resize_caches_for(limit_bytes + lacking_bytes);
             }
             spill_runs(lacking_bytes);
         });

@@ -76,6 +76,8 @@ impl Monitor {
             ("evicted_runs", "Retained runs that were dropped for lack of disk", self.run_store.evicted_runs()),
             ("cache_read_bytes", "Bytes of tables that were read from the cache", cache.read_bytes()),
             ("cache_fetched_bytes", "Bytes that were fetched from stores into the cache", cache.fetched_bytes()),
+            ("memo_hits", "Chunks whose output an earlier job had left", self.catalog.memos().hits()),
+            ("memo_misses", "Chunks whose output was looked for, and not found", self.catalog.memos().misses()),
             ("decoded_hits", "Columns of blocks that were found decoded", self.catalog.decoded().hits()),
             ("decoded_misses", "Columns of blocks that had to be decoded", self.catalog.decoded().misses()),
         ] {
@@ -103,6 +105,7 @@ impl Monitor {
             ("jobs_unwatched", "Queries here that nobody watches, which go last", self.pool.unwatched_jobs()),
             ("heap_bytes", "Memory that is allocated and not freed", firstlight_compute::budget::heap_bytes() as usize),
             ("decoded_bytes", "Tables' columns that are held decoded", self.catalog.decoded().bytes() as usize),
+            ("memo_bytes", "Chunks' output that is kept for later jobs", self.catalog.memos().bytes() as usize),
             ("ingest_bytes", "Memory held by batches that are being taken in", ingest_bytes),
             ("cache_bytes", "How much of the disk the cache takes", self.catalog.cache.bytes() as usize),
         ] {

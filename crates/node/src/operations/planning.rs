@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_compute::budget;
+use firstlight_compute::memos::Memos;
 use firstlight_model::access::Viewer;
 use firstlight_model::api::{RESUBMITS_MAX, Submission};
 use firstlight_model::saved::Session;
@@ -27,7 +28,7 @@ use super::statements::{QueryPlanner, Translation, Translator, share_quota};
 use crate::cluster::catalog::{Catalog, LatestTables, Resolved, Succession};
 use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Statement;
-use crate::cluster::records::JobRecords;
+use crate::cluster::records::{JobRecords, RecordQuota};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::output::Outputs;
 use crate::jobs::report::table_report;
@@ -131,7 +132,7 @@ impl Planner {
                 let stream = windows.as_ref().map(|windows| &*windows.stream);
                 let answer_schema = matches!(program.code, Code::Commands(_)).then(schema_of_commands);
                 let plan = self.hosting.plan(&self.catalog, program, files, request, stream).await?;
-                (Planned { plan, answer_schema, joined: Vec::new(), derivation: None }, windows)
+                (Planned { plan, answer_schema, joined: Vec::new(), derivation: None, answer_name: None }, windows)
             }
             _ => {
                 return Err(Failure::Permanent(
@@ -160,6 +161,9 @@ impl Planner {
     ) -> Result<(Planned, Option<WindowRequest>), Failure> {
         let Translation { sql, change, explanation } =
             self.translate(user, session, text.clone(), &mut options).await?;
+        let is_plain_query = change.is_none() && explanation.is_none();
+        let memos = Some(self.catalog.memos().clone())
+            .filter(|it| it.is_enabled() && is_plain_query && sql::may_reuse_answer(&options));
         let mut request = self.request(user, sql, options)?;
         if let Some(former) = former {
             request.former_now = Some(former.now());
@@ -169,7 +173,10 @@ impl Planner {
         if sql::may_read_the_clock(&request.sql) {
             request.submitted = self.continuous.cluster_clock.date().await?;
         }
-        let (mut planned, windows) = self.with_tables(request, session, plan_query).await?;
+        let quota = self.records.quota.clone();
+        let planner =
+            move |request: &Request, latest: &LatestTables| plan_query(request, latest, memos.as_deref(), &quota);
+        let (mut planned, windows) = self.with_tables(request, session, planner).await?;
         if !matches!(&planned.plan.work, Work::Sql(sql) if *sql == text) {
             planned.plan.statement = Some(abridge(text, LISTED_TEXT_BYTES_MAX));
         }
@@ -256,15 +263,16 @@ impl Planner {
         &self,
         request: Request,
         session: &Session,
-        planner: fn(&Request, &LatestTables) -> Result<T, Failure>,
+        planner: impl Fn(&Request, &LatestTables) -> Result<T, Failure> + Clone + Send + Sync + 'static,
     ) -> Result<(T, Option<WindowRequest>), Failure> {
         let mut attempts = 0;
         loop {
             let mut pins = Vec::new();
-            let failure = match Box::pin(self.try_with_tables(request.clone(), session, planner, &mut pins)).await {
-                Ok(planned) => return Ok(planned),
-                Err(failure) => failure,
-            };
+            let failure =
+                match Box::pin(self.try_with_tables(request.clone(), session, planner.clone(), &mut pins)).await {
+                    Ok(planned) => return Ok(planned),
+                    Err(failure) => failure,
+                };
             // Planning reads some blocks, whose files may have gone since their table was last checked.
             attempts += 1;
             if attempts > RESUBMITS_MAX || self.catalog.succession(&failure, pins).await != Succession::Replaced {
@@ -278,7 +286,7 @@ impl Planner {
         &self,
         request: Request,
         session: &Session,
-        planner: fn(&Request, &LatestTables) -> Result<T, Failure>,
+        planner: impl Fn(&Request, &LatestTables) -> Result<T, Failure> + Clone + Send + Sync + 'static,
         pins: &mut Vec<PinnedTable>,
     ) -> Result<(T, Option<WindowRequest>), Failure> {
         let (names, window_call) = self.sources(&request.user, request.sql.clone()).await?;
@@ -320,7 +328,7 @@ impl Planner {
         let (latest, store_waits) = (Arc::new(latest), Arc::new(Notify::new()));
         let plan = async |skip_planning_sample, skip_constants| {
             let request = Request { skip_planning_sample, skip_constants, ..request.clone() };
-            let (latest, store_waits) = (latest.clone(), store_waits.clone());
+            let (latest, store_waits, planner) = (latest.clone(), store_waits.clone(), planner.clone());
             let turn = self.turns.turn(&self.pool, &request.user, request.submitted, may_wait).await;
             let priority = turn.priority();
             let task = move || {
@@ -388,8 +396,17 @@ impl QueryPlanner for Planner {
     }
 }
 
-fn plan_query(request: &Request, latest: &LatestTables) -> Result<Planned, Failure> {
-    let mut planned = sql::plan_in_full(request, &latest.tables)?;
+/// Plans a query, unless `memos` has its answer. That goes into the plan, and so needs room in the user's `quota`.
+fn plan_query(
+    request: &Request,
+    latest: &LatestTables,
+    memos: Option<&Memos>,
+    quota: &RecordQuota,
+) -> Result<Planned, Failure> {
+    let memos = memos.filter(|_| !latest.is_private());
+    let find = |name| memos?.answer(name).filter(|rows| quota.may_inline(&request.user, rows.bytes().len() as u64));
+    let mut planned =
+        sql::plan_unless_answered(request, &latest.tables, memos.is_some().then_some(&find as sql::FindAnswer<'_>))?;
     latest.admit(&mut planned.plan).map(|()| planned)
 }
 

@@ -160,7 +160,7 @@ impl Submitter {
             self.outputs.prepare(id, &planned.plan).await?;
             Ok(planned)
         };
-        let Planned { mut plan, answer_schema, derivation, .. } = match planning.await {
+        let Planned { mut plan, answer_schema, derivation, answer_name, .. } = match planning.await {
             Ok(planned) => planned,
             // A repeat may be refused only because the first attempt succeeded: that job has since made the output,
             // or was planned before a file was lost. The client is owed that job, not the refusal.
@@ -212,6 +212,7 @@ impl Submitter {
         self.metrics.jobs_submitted.inc();
         let job = self.jobs.share(id, plan);
         *job.derivation.lock() = derivation;
+        *job.answer_name.lock() = answer_name;
         if let Some(schema) = answer_schema {
             let _known_already = job.answer_schema.set(schema);
         }
@@ -323,8 +324,13 @@ pub(super) fn job_id_for(user: &str, key: &[u8]) -> JobId {
 }
 
 /// The JSON of the options that format 4 lacked, when they are not given.
-const UNSET_LATER_OPTIONS: [&str; 4] =
-    [r#","time_zone":null"#, r#","neediest_first":false"#, r#","offset":null"#, r#","empty_windows":false"#];
+const UNSET_LATER_OPTIONS: [&str; 5] = [
+    r#","time_zone":null"#,
+    r#","neediest_first":false"#,
+    r#","reuse":true"#,
+    r#","offset":null"#,
+    r#","empty_windows":false"#,
+];
 
 /// A digest of the parsed request, so that the spacing and the order of its JSON do not matter.
 fn request_digest(user: &str, submission: &Submission) -> RequestDigest {

@@ -64,8 +64,8 @@ impl Workers {
         let WorkerServices { catalog, health, reports, .. } = &*self.services;
         loop {
             sleep(TICK).await;
-            // Jobs' state matters more than the cache of decoded blocks, which makes room for it.
-            catalog.decoded().resize_for(budget::heap_bytes());
+            // Jobs' state matters more than the caches, which make room for it.
+            catalog.resize_caches_for(budget::heap_bytes());
             let verdicts = health.current();
             health.set_queued_jobs(self.all().iter().filter(|driver| driver.tick(&verdicts)).count());
             reports.flush();

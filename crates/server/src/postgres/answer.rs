@@ -209,7 +209,8 @@ impl JobAnswer {
     /// Replaces the job, which has ended, by another for the same query.
     async fn restart(&mut self, until_error: Option<Fraction>) -> Result<()> {
         let (runner, user, bound) = (self.runner.clone(), self.user.clone(), self.bound.clone());
-        let options = Options { until_error, time_zone: self.job.plan().options.time_zone, ..Options::default() };
+        let Options { time_zone, reuse, .. } = self.job.plan().options;
+        let options = Options { until_error, time_zone, reuse, ..Options::default() };
         let next = JobAnswer::start(runner, user, bound, options, self.described.clone()).await?;
         let mut ended = std::mem::replace(self, next);
         self.resubmits = ended.resubmits;

@@ -14,6 +14,7 @@ use super::supported_settings;
 use crate::auth::Caller;
 
 const UNTIL_ERROR: &str = "firstlight.until_error";
+const REUSE: &str = "firstlight.reuse";
 const INTERVALS: &str = "firstlight.intervals";
 /// An engine of SQLAlchemy gives no name, but begins with this. Superset, which uses it, charts only its own columns.
 const SQLALCHEMY_PROBE: &str = "select pg_catalog.version()";
@@ -37,11 +38,12 @@ const REPORTED: [(&str, &str); 9] = [
     ("in_hot_standby", "off"),
 ];
 
-const DEFAULTS: [(&str, &str); 16] = [
+const DEFAULTS: [(&str, &str); 17] = [
     // Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     (UNTIL_ERROR, "off"),
     // Off by default: see `Grant::intervals` in crates/model/src/access.rs.
     (INTERVALS, "off"),
+    (REUSE, "on"),
     (STATEMENT_TIMEOUT, "0"),
     (TIME_ZONE, "UTC"),
     ("application_name", ""),
@@ -162,12 +164,12 @@ impl SessionSettings {
         let invalid = |why| Error::new(code::INVALID_PARAMETER_VALUE, format!("cannot set {name}: {why}"));
         match name {
             UNTIL_ERROR => drop(fraction(&value).map_err(invalid)?),
-            INTERVALS | READ_ONLY | DEFAULT_READ_ONLY => {
+            INTERVALS | REUSE | READ_ONLY | DEFAULT_READ_ONLY => {
                 supported_settings::switch(&value).ok_or_else(|| invalid("it is on or off".into()))?;
             }
             STATEMENT_TIMEOUT => drop(duration(&value).map_err(invalid)?),
             _ if name.starts_with("firstlight.") => {
-                return Err(invalid(format!("there are only {UNTIL_ERROR} and {INTERVALS}")));
+                return Err(invalid(format!("there are only {UNTIL_ERROR}, {INTERVALS} and {REUSE}")));
             }
             _ => asked.map_or(Ok(()), |value| supported_settings::check(name, value))?,
         }
@@ -269,7 +271,8 @@ impl SessionSettings {
     /// The options of the jobs that the session submits.
     pub(crate) fn job_options(&self) -> Options {
         let time_zone = self.time_zone().parse::<TimeZone>().ok().filter(|zone| !zone.is_utc());
-        Options { until_error: self.until_error(), time_zone, ..Options::default() }
+        let reuse = self.get(REUSE).is_ok_and(|value| supported_settings::switch(value) == Some(true));
+        Options { until_error: self.until_error(), time_zone, reuse, ..Options::default() }
     }
 
     /// The session's time zone. All of UTC's names are given as `UTC`.

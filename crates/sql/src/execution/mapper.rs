@@ -2,13 +2,17 @@
 //!
 //! Invariant: a chunk's page depends only on the plan and the block, so a retried map task produces the same bytes.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
-use firstlight_compute::aggregate::Observe;
+use firstlight_compute::aggregate::{Observe, READ_WHOLE};
+use firstlight_compute::memos::{Memo, MemoName, Memos};
 use firstlight_compute::{Fetch, MapOutput, Page};
 use firstlight_estimator::CensusDesign;
 use firstlight_model::{BlockId, Chunk, Plan};
 
 use super::census::CensusTaker;
+use super::fragment;
 use super::scan_reader::ScanReader;
 use super::thinning::WHOLE;
 use super::top_k::TopK;
@@ -16,6 +20,7 @@ use super::units::{aggregate_chunk_with, needs_replicates};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
+use crate::operators::naming::name_of_environment;
 use crate::operators::scan_filter::ScanFilter;
 use crate::operators::{Grouping, Pipeline, Sink};
 
@@ -33,6 +38,8 @@ pub(crate) struct Mapper {
     /// Whether the query counts the sample's keys, in which case reducers make most of the observations.
     counts_keys: bool,
     census: Option<CensusTaker>,
+    /// The node's memos, and the name of all that this mapper does alike to every block.
+    memos: Option<(Arc<Memos>, MemoName)>,
 }
 
 impl Mapper {
@@ -64,7 +71,31 @@ impl Mapper {
             retires_groups,
             counts_keys: keys.counts_keys(),
             census,
+            memos: None,
         })
+    }
+
+    /// Has the mapper use and add to `memos`, if its work can be named. It was made of `split` and `plan`.
+    pub(crate) fn reusing(self, memos: Option<Arc<Memos>>, split: &PlanSplit, plan: &Plan) -> Result<Mapper> {
+        let Some(memos) = memos else { return Ok(self) };
+        // Every field is listed, so that a new one cannot be forgotten. The pipeline and the grouping's expressions are
+        // compiled from the fragment, the reader names each block, and a census is added to a memo's page.
+        let Mapper {
+            grouping,
+            is_nested,
+            retires_groups,
+            counts_keys,
+            limit,
+            pipeline: _,
+            reader: _,
+            census: _,
+            memos: _,
+        } = &self;
+        let state = (format!("{:?}", grouping.aggregation), is_nested, retires_groups, counts_keys);
+        let environment = name_of_environment(plan.planner.edition, plan.options.time_zone);
+        let name =
+            fragment::name_of(split)?.filter(|_| limit.is_none()).map(|it| MemoName::of((it, state, environment)));
+        Ok(Mapper { memos: name.map(|name| (memos, name)), ..self })
     }
 
     /// Which chunks take a census, if any do.
@@ -78,36 +109,68 @@ impl Mapper {
     }
 
     pub(crate) fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-        let own = self.reader.fetch(chunk.block)?;
+        let mut own = self.reader.fetch(chunk.block)?;
+        if self.memo_of(chunk).is_some_and(|(memos, name)| memos.spares_mapping(name)) {
+            own = Box::pin(std::future::ready(Ok(())));
+        }
         let Some(census) = &self.census else { return Some(own) };
         let all = futures::future::try_join_all([own].into_iter().chain(census.fetches(chunk)));
         Some(Box::pin(async move { all.await.map(drop) }))
     }
 
     pub(crate) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
-        let (observe, weight) = (self.reader.observation(chunk), self.reader.weight(chunk.block));
-        if self.reader.can_mark_retired(chunk) && self.grouping.aggregation.can_mark_retired() {
-            let (page, skipped_records) = self.aggregate_with_retired(chunk.block)?;
-            return Ok(MapOutput { page, weight, skipped_records });
+        let (observe, observed_later) = self.observations(chunk);
+        let map = || self.map_block(chunk.block, observe, self.reader.can_mark_retired(chunk));
+        let Memo { mut page, skipped_records } = match self.memo_of(chunk) {
+            Some((memos, name)) => memos.get_or_map(name, || self.reader.is_intact(chunk.block), map)?,
+            None => map()?,
+        };
+        if let Some(block) = observed_later {
+            page = self.grouping.aggregation.observed_as(page, block)?;
         }
+        if let Some(census) = &self.census {
+            page = census.add_to(page, chunk, &self.grouping.aggregation)?;
+        }
+        Ok(MapOutput { page, weight: self.reader.weight(chunk.block), skipped_records })
+    }
+
+    /// What a chunk observes while it is mapped, and as which block it is observed afterwards. With no sample, the job's
+    /// seed decides which blocks are observed, and the table's version their numbers, so a memo must hold neither.
+    fn observations(&self, chunk: &Chunk) -> (Option<Observe>, Option<BlockId>) {
+        match self.reader.observation(chunk) {
+            Some(Observe::Block(block)) if block != READ_WHOLE && !self.reader.has_sample() => (None, Some(block)),
+            observe => (observe, None),
+        }
+    }
+
+    /// Where the memo of a chunk would be, unless it is to have none.
+    fn memo_of(&self, chunk: &Chunk) -> Option<(&Memos, MemoName)> {
+        let (memos, mapper) = self.memos.as_ref()?;
+        let (observe, _) = self.observations(chunk);
+        Some((
+            memos,
+            MemoName::of((mapper, self.reader.name_of(chunk.block)?, observe, self.reader.can_mark_retired(chunk))),
+        ))
+    }
+
+    /// This is given no chunk, so that a memo cannot depend on where its block came in a job.
+    fn map_block(&self, block: BlockId, observe: Option<Observe>, can_mark_retired: bool) -> Result<Memo> {
         let aggregation = &self.grouping.aggregation;
+        if can_mark_retired && aggregation.can_mark_retired() {
+            let (page, skipped_records) = self.aggregate_with_retired(block)?;
+            return Ok(Memo { page, skipped_records });
+        }
         let grouper = if self.counts_keys { aggregation.grouper() } else { aggregation.sparse_grouper() };
         let (mut page, skipped_records) = aggregate_chunk_with(grouper, &self.grouping, observe, |sink, retired| {
-            self.pass(
-                |sink| self.reader.read(chunk.block, &WHOLE, sink, &mut |rows| self.pipeline.run(rows, retired)),
-                sink,
-            )
+            self.pass(|sink| self.reader.read(block, &WHOLE, sink, &mut |rows| self.pipeline.run(rows, retired)), sink)
         })?;
         if self.retires_groups {
             page = aggregation.marked(&page, !matches!(observe, Some(Observe::Level(_))))?;
         } else if self.is_nested {
             // The groups of whole keys are not scaled up, and their observations would double the state.
-            page = self.grouping.aggregation.retain_single_rows(&page)?;
+            page = aggregation.retain_single_rows(&page)?;
         }
-        if let Some(census) = &self.census {
-            page = census.add_to(page, chunk, &self.grouping.aggregation)?;
-        }
-        Ok(MapOutput { page, weight, skipped_records })
+        Ok(Memo { page, skipped_records })
     }
 
     /// Aggregates a block's own rows and its retired ones in one pass.

@@ -17,6 +17,7 @@ mod early_answer;
 mod early_rows;
 mod estimator_setup;
 pub(crate) mod finisher;
+mod fragment;
 mod known_count;
 pub(crate) mod large_result;
 pub(crate) mod mapper;

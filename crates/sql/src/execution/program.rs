@@ -6,10 +6,12 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::aggregate::Detail;
+use firstlight_compute::memos::Memos;
 use firstlight_compute::{
-    Changes, Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill,
+    ArrowRows, Changes, Coverage, EarlyResult, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill,
 };
 use firstlight_model::api::Column;
+use firstlight_model::profile::Tally;
 use firstlight_model::{BlockId, Chunk, Failure, Plan};
 use firstlight_storage::tables::Table;
 
@@ -32,6 +34,7 @@ pub(crate) fn load(
     physical: PhysicalPlan,
     plan: &Plan,
     result_spill: &ResultSpill,
+    memos: Option<Arc<Memos>>,
 ) -> Result<Arc<dyn Program>> {
     let (schema, caveats) = (query.answer_schema(), Caveats::of(&physical, plan, &query.columns)?);
     if !plan.stage_graph.is_empty() {
@@ -39,11 +42,13 @@ pub(crate) fn load(
     }
     let columns = query.columns;
     if let FinalStep::Local = physical.final_step {
-        return Ok(Arc::new(LocalProgram { schema, columns, destination: destination(plan), plan: query.plan }));
+        let (logical, destination) = (query.plan, destination(plan));
+        let answer = move || Ok(evaluate_locally(&logical, &columns, &destination)?);
+        return Ok(Arc::new(LocalProgram { schema, answer: Box::new(answer) }));
     }
     let split = PlanSplit::of(&local::evaluate_subqueries(query.plan)?)
         .ok_or_else(|| Failure::Permanent("the maps have no table; please report this bug".into()))?;
-    let mapper = Mapper::new(&split, plan)?;
+    let mapper = Mapper::new(&split, plan)?.reusing(memos, &split, plan)?;
     Ok(Arc::new(SampledProgram {
         schema,
         whole_keys: WholeKeys::new(&split, plan, &columns, mapper.most_copies())?,
@@ -53,6 +58,17 @@ pub(crate) fn load(
         partitions: plan.reducers,
         caveats,
     }))
+}
+
+/// The program of a job whose plan holds its answer.
+pub(crate) fn of_known_answer(rows: ArrowRows) -> firstlight_compute::Result<Arc<dyn Program>> {
+    let batch = rows.decode()?;
+    let row_count = batch.num_rows() as u64;
+    let answer = move || {
+        Tally::add(|tally| tally.usage.reused_answers += 1);
+        Ok(ProgramAnswer::plain(row_count, rows.clone()))
+    };
+    Ok(Arc::new(LocalProgram { schema: batch.schema(), answer: Box::new(answer) }))
 }
 
 /// The program of a query that scans one table in chunks.
@@ -153,12 +169,10 @@ impl Program for SampledProgram {
     }
 }
 
-/// The program of a query with no table to sample. It has no chunks, and the coordinator computes the whole answer.
+/// The program of a query with no table to sample, or whose answer is known. It has no chunks, so the coordinator answers alone.
 struct LocalProgram {
     schema: SchemaRef,
-    columns: Vec<Column>,
-    destination: Destination,
-    plan: LogicalPlan,
+    answer: Box<dyn Fn() -> firstlight_compute::Result<ProgramAnswer> + Send + Sync>,
 }
 
 impl Program for LocalProgram {
@@ -179,10 +193,14 @@ impl Program for LocalProgram {
     }
 
     fn finish(&self, _partitions: &[Bytes], _coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
-        let mut rows = local::evaluate(&local::evaluate_subqueries(self.plan.clone())?)?;
-        if is_in_hash_order(&self.plan) {
-            rows = Order::canonical(&[], self.plan.schema())?.first(&rows, usize::MAX)?;
-        }
-        Ok(exact(&self.columns, &AnswerRows { row_count: rows.count, rows }, &self.destination)?)
+        (self.answer)()
     }
+}
+
+fn evaluate_locally(plan: &LogicalPlan, columns: &[Column], destination: &Destination) -> Result<ProgramAnswer> {
+    let mut rows = local::evaluate(&local::evaluate_subqueries(plan.clone())?)?;
+    if is_in_hash_order(plan) {
+        rows = Order::canonical(&[], plan.schema())?.first(&rows, usize::MAX)?;
+    }
+    exact(columns, &AnswerRows { row_count: rows.count, rows }, destination)
 }

@@ -11,6 +11,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
+use firstlight_compute::memos::MemoName;
 use firstlight_compute::{Fetch, budget};
 use firstlight_model::{BlockId, BlockSet, EXTREME_LEVEL, Scan, mix};
 use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, ScanBatch, UnsampledRows};
@@ -75,6 +76,21 @@ impl SampleReader {
             Arc::new(UInt32Array::from_iter_values(drawn.identify(&is_drawn).map(unit))) as ArrayRef
         });
         filter.apply_carrying(batch.filter(is_drawn.values())?, Vec::from_iter(units), None)
+    }
+
+    /// Names the rows that a [read](SampleReader::read) of all of one of the sample's blocks gives.
+    pub(super) fn name_of(&self, sample_block: BlockId) -> MemoName {
+        let SampleReader { scan, scan_filter, pruned, assigns_units } = self;
+        let rows = scan.sample.rows_name(sample_block, |source| scan.needs(source) && !pruned.contains(source));
+        // A row's unit follows from the id of its source.
+        let sources = assigns_units.then(|| Vec::from_iter(scan.sample.sources(sample_block)));
+        MemoName::of((rows, scan_filter.name_for(sample_block), sources))
+    }
+
+    /// Names what the sample takes from one of the table's own blocks, and the units of those rows.
+    pub(super) fn name_of_draw(&self, own_block: BlockId) -> MemoName {
+        let SampledScan { table, sample, .. } = &self.scan;
+        MemoName::of((sample.draw_name(table, own_block), self.assigns_units.then_some(own_block)))
     }
 
     /// The columns that the query decodes from one of the sample's blocks.

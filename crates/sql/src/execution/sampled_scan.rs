@@ -59,6 +59,11 @@ impl SampledScan {
         self.sample.selected_weight_of(sample_blocks, &self.selection)
     }
 
+    /// Whether the sampled rows of one of the table's own blocks are needed.
+    pub(crate) fn needs(&self, own_block: BlockId) -> bool {
+        self.needed.contains(own_block)
+    }
+
     /// The sample's blocks that have any weight.
     pub(crate) fn sample_blocks(&self) -> BlockSet {
         self.sample.selected_blocks(&self.selection)

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use arrow::array::BooleanArray;
 use firstlight_compute::Fetch;
 use firstlight_compute::aggregate::{Observe, READ_WHOLE};
+use firstlight_compute::memos::MemoName;
 use firstlight_model::{BlockId, Chunk, Plan, Scan};
 use firstlight_storage::tables::Table;
 
@@ -144,6 +145,38 @@ impl ScanReader {
             let wanted = BooleanArray::from(is_unsampled.values() | is_drawn.values());
             send(filter.apply_carrying(batch, vec![Arc::new(is_drawn)], Some(wanted))?, sink)
         })
+    }
+
+    /// Names the rows that a read of `block` gives, among tables with one [way of reading](Table::reading_name). `None` if
+    /// it is ruled out, and so gives none at no cost.
+    pub(super) fn name_of(&self, block: BlockId) -> Option<MemoName> {
+        // Every field is listed, so that a new one cannot be forgotten. The ranks decide only what a chunk observes.
+        let ScanReader {
+            table,
+            scan_filter,
+            sample,
+            retires,
+            repeats_sampled_rows,
+            pruners: _,
+            sample_len: _,
+            observed_ranks: _,
+        } = self;
+        (!self.is_ruled_out(block)).then(|| match self.in_sample(block) {
+            Some((sample, sample_block)) => sample.name_of(sample_block),
+            None => {
+                let draw = sample.as_ref().map(|sample| sample.name_of_draw(block));
+                MemoName::of((table.rows_name(block), scan_filter.name_for(block), draw, retires, repeats_sampled_rows))
+            }
+        })
+    }
+
+    /// Whether a read of `block` would not fail for a change to its file. A sample's rows outlive their files.
+    pub(super) fn is_intact(&self, block: BlockId) -> bool {
+        self.in_sample(block).is_some() || self.table.is_intact(block)
+    }
+
+    pub(super) fn has_sample(&self) -> bool {
+        self.sample.is_some()
     }
 
     /// What a block adds to a cut's coverage.

@@ -33,6 +33,7 @@ mod long_replace;
 mod metered;
 mod metered_window;
 mod monotone;
+pub(crate) mod naming;
 mod narrow_range;
 mod of_one_column;
 mod order;

@@ -9,13 +9,14 @@
 //!
 //! Invariant: a condition is skipped only in a block whose statistics prove that every row meets it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, BooleanArray, NullArray};
 use arrow::buffer::BooleanBuffer;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_compute::budget;
+use firstlight_compute::memos::MemoName;
 use firstlight_model::BlockId;
 use firstlight_storage::tables::{Format, ScanBatch, ScanColumn, Selection, Table};
 
@@ -30,6 +31,8 @@ pub(crate) struct ScanFilter {
     pub full: BlockFilter,
     /// For each of `full`'s comparisons, how to tell from a block's statistics that every row meets it.
     proofs: Vec<Option<BoundsProof>>,
+    /// The names of those comparisons, and then of the other conditions. They are worked out when they are first needed.
+    names: LazyLock<Vec<MemoName>, Box<dyn FnOnce() -> Vec<MemoName> + Send>>,
     table: Arc<Table>,
     /// The table's column behind each of the scan's.
     table_columns: Vec<usize>,
@@ -64,6 +67,8 @@ impl ScanFilter {
         let conditions = Vec::from_iter(conditions_of(path).into_iter().map(|it| on_dates(it, &path.schema)));
         let (comparisons, rest): (Vec<&Expr>, Vec<&Expr>) = conditions.iter().partition(|it| is_comparison(it));
         let compile = |condition: &&Expr| Condition::compile(condition, &path.schema);
+        let in_order = Vec::from_iter(comparisons.iter().chain(&rest).copied().cloned());
+        let names = move || Vec::from_iter(in_order.iter().map(|it| MemoName::of((it, format!("{it:?}")))));
         let rest = conjunction(rest.into_iter().cloned()).map(|condition| compile(&&condition)).transpose()?;
         let mut live_for_rest = live.to_vec();
         rest.iter().for_each(|condition| condition.expression.mark_inputs(&mut live_for_rest));
@@ -79,6 +84,7 @@ impl ScanFilter {
         Ok(ScanFilter {
             full: full.with_columns_from(&path.columns),
             proofs: comparisons.iter().map(|condition| BoundsProof::of(path, condition)).collect(),
+            names: LazyLock::new(Box::new(names)),
             table: path.table.clone(),
             table_columns: path.columns.clone(),
             empty_blocks: EmptyBlocks::default(),
@@ -98,10 +104,22 @@ impl ScanFilter {
     }
 
     pub(crate) fn for_block(&self, block: BlockId) -> BlockFilter {
-        let mut is_proven = self.proofs.iter().map(|test| test.as_ref().is_some_and(|test| test.all_rows_pass(block)));
+        let mut is_proven = self.proven_in(block);
         let mut filter = self.full.clone();
         filter.comparisons.retain(|_| is_proven.next() == Some(false));
         filter.with_columns_from(&self.table_columns)
+    }
+
+    /// Names the conditions that are left to test in `block`. So ranges of time share the blocks that lie wholly in both.
+    /// Key filters are left out, since they drop only what a later join would.
+    pub(crate) fn name_for(&self, block: BlockId) -> MemoName {
+        let mut is_proven = self.proven_in(block);
+        MemoName::of(Vec::from_iter(self.names.iter().filter(|_| is_proven.next() != Some(true))))
+    }
+
+    /// For each comparison, whether every row of `block` meets it.
+    fn proven_in(&self, block: BlockId) -> impl Iterator<Item = bool> {
+        self.proofs.iter().map(move |test| test.as_ref().is_some_and(|test| test.all_rows_pass(block)))
     }
 
     /// The table's columns that are worth fetching ahead of a [read](ScanFilter::read) of `block`.

@@ -279,6 +279,7 @@ pub(crate) fn base_plan(
         constants: Vec::new(),
         is_private: false,
         explanation: None,
+        known_answer: None,
     }
 }
 

@@ -125,7 +125,7 @@ impl Warehouse {
     fn load(&self, plan: &Plan) -> Result<Arc<dyn Program>> {
         let pinned = plan.sampled.iter().chain(&plan.whole);
         let tables = pinned.map(|table| (table.name.clone(), self.tables[&table.name].clone())).collect();
-        super::load(plan, &tables, &self.result_spill, None)
+        super::load(plan, &tables, &self.result_spill, None, None)
     }
 
     /// The answer after the first `chunks` of the planned order, computed through map, reduce and finish.

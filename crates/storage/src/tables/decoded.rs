@@ -141,10 +141,15 @@ impl DecodedColumns {
         self.is_shared.store(jobs >= SHARING_JOBS_MIN, Relaxed);
     }
 
+    /// How much caches may add to a heap that now has `heap_bytes`, once the columns that can be evicted are.
+    pub fn room_in(&self, heap_bytes: u64) -> u64 {
+        self.heap_bytes_max.saturating_sub(heap_bytes.saturating_sub(self.unprotected.weight()))
+    }
+
     /// Shrinks the cache, or lets it grow back, given that the heap now has `heap_bytes`.
     /// State that does not fit must be spilled, while an evicted column is only read again.
     pub fn resize_for(&self, heap_bytes: u64) {
-        let room_bytes = self.heap_bytes_max.saturating_sub(heap_bytes.saturating_sub(self.unprotected.weight()));
+        let room_bytes = self.room_in(heap_bytes);
         let unprotected_bytes = self.capacity_bytes.saturating_sub(self.tiers.iter().map(Cache::weight).sum());
         let step_bytes = (self.capacity_bytes / STEPS).max(1);
         let bytes = room_bytes.min(unprotected_bytes) / step_bytes * step_bytes;

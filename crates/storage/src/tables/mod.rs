@@ -16,6 +16,7 @@ mod build;
 mod caches;
 mod column_files;
 mod column_names;
+mod contents;
 mod continuation;
 mod conversion;
 mod decoded;

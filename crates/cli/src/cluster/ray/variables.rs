@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use crate::cluster::folder::ClusterFolder;
 
 /// Variables with these prefixes are forwarded.
-const FORWARDED: [&str; 4] = ["AWS_", "HADOOP_", "ICEBERG_CATALOG_", "FIRSTLIGHT_LOG"];
+const FORWARDED: [&str; 5] = ["AWS_", "HADOOP_", "ICEBERG_CATALOG_", "FIRSTLIGHT_LOG", "FIRSTLIGHT_REUSE"];
 
 /// These make one credential, so a new one replaces them all: an old session token would spoil a new key.
 const CREDENTIAL: [&str; 3] = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];

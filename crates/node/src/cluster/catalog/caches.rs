@@ -1,8 +1,9 @@
-//! What a node caches of tables: their indexes, their decoded columns, and the bytes that it has fetched.
+//! What a node caches of tables: their indexes, their decoded columns, their memos, and the bytes that it has fetched.
 
 use std::hash::Hash;
 use std::sync::Arc;
 
+use firstlight_compute::memos::Memos;
 use firstlight_model::{SegmentId, TableVersion};
 use firstlight_storage::tables::{DecodedColumns, Sample, Segment, Table};
 use quick_cache::sync::Cache;
@@ -18,6 +19,18 @@ impl Catalog {
     /// The cache of tables' decoded columns.
     pub(crate) fn decoded(&self) -> &DecodedColumns {
         &self.decoded
+    }
+
+    /// What queries have mapped of tables' blocks.
+    pub(crate) fn memos(&self) -> &Arc<Memos> {
+        &self.memos
+    }
+
+    /// Has the caches make room for jobs' state, or grow back, given that the heap now has `heap_bytes`. Columns give way
+    /// first, since a memo saves more for its size.
+    pub(crate) fn resize_caches_for(&self, heap_bytes: u64) {
+        self.memos.resize(self.decoded.room_in(heap_bytes.saturating_sub(self.memos.bytes())));
+        self.decoded.resize_for(heap_bytes);
     }
 
     pub(super) fn attach_caches(&self, table: Table) -> Arc<Table> {

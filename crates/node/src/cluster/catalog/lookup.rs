@@ -47,6 +47,11 @@ impl LatestTables {
         self.has_drafts = true;
     }
 
+    /// Whether a job that reads these tables is private.
+    pub(crate) fn is_private(&self) -> bool {
+        self.has_drafts
+    }
+
     pub(super) fn is_of_stream(&self, name: &str) -> bool {
         self.tables.contains_key(name) && !self.freshness.contains_key(name)
     }

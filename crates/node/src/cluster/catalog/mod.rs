@@ -45,6 +45,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use firstlight_compute::memos::Memos;
 use firstlight_model::api::TableSummary;
 use firstlight_model::saved::{SavedId, Session, View};
 use firstlight_model::stored::{self, decode, encode};
@@ -140,6 +141,7 @@ pub(crate) struct Catalog {
     /// The segments whose indexes this node has copied for jobs, or found copied.
     copied_segments: Cache<SegmentId, ()>,
     decoded: Arc<DecodedColumns>,
+    memos: Arc<Memos>,
     /// By name, the streams' tables that have been queried lately.
     queried_streams: Mutex<HashMap<String, superseded::QueriedStream>>,
     checks: Checks,
@@ -157,7 +159,7 @@ impl Catalog {
         meta: MetaStore,
         store: SharedStore,
         streams: Arc<Streams>,
-        decoded: DecodedColumns,
+        (decoded, memos): (DecodedColumns, Memos),
         index_bytes: u64,
         cache: Arc<DiskCache>,
         saved_bytes_max: u64,
@@ -175,6 +177,7 @@ impl Catalog {
             lost_segments: Mutex::default(),
             copied_segments: Cache::new(COPIED_SEGMENTS),
             decoded: Arc::new(decoded.backed_by(cache.clone(), super::versions::BUILD)),
+            memos: Arc::new(memos),
             queried_streams: Mutex::default(),
             checks: Checks::default(),
             names_copied_at: AtomicU64::default(),

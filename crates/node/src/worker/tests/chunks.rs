@@ -39,7 +39,7 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
         sql: "SELECT k, s, sum(x), stddev(x), median(x), count(DISTINCT x) FROM t GROUP BY k, s".to_owned(),
         user: "analyst".to_owned(),
         submitted: Utc::now(),
-        options: Options::default(),
+        options: Options { reuse: false, ..Options::default() },
         placement: Default::default(),
         threads: 8,
     };

@@ -116,6 +116,7 @@ fn plan() -> Plan {
         constants: Vec::new(),
         is_private: false,
         explanation: None,
+        known_answer: None,
     }
 }
 

@@ -14,6 +14,7 @@
 mod block_lists;
 mod census;
 mod checksums;
+mod contents;
 mod coverage;
 mod design;
 mod drawn;
