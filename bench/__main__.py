@@ -21,6 +21,7 @@ BENCHMARKS = {
     "rush": Benchmark("rush", "80 different queries sent at once: the number that matters most"),
     "day": Benchmark("scale.fleet", "where the time goes: jobs alone, then a day of up to 8,000 users, on any cluster"),
     "cost": Benchmark("cost", "the CPU for each row behind a usable estimate and an exact answer, on two tables"),
+    "reuse": Benchmark("reuse", "what reuse saves repeats and a dashboard, and what it costs other queries"),
     "reference": Benchmark("reference", "each reference query alone, beside DuckDB"),
     "peers": Benchmark("peers", "the CPU for exact answers, beside DuckDB and ClickHouse", ("install-clickhouse",)),
     "layouts": Benchmark("layouts", "the wait, the cost of a sample and the honesty gate, on each of five layouts"),
