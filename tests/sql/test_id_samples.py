@@ -5,7 +5,7 @@ from pathlib import Path
 
 from support import data
 from support.accuracy import Truth, first_with_intervals
-from support.cluster import Cluster
+from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
 from support.oracle import Oracle
 from support.pause_points import between_cuts
@@ -84,6 +84,40 @@ def test_ids_are_found_sampled_used_and_followed(cluster_on, tmp_path):
     assert "sample" not in scan_of(cluster, distinct)
     assert_estimated(cluster, table, dict(list(QUERIES.items())[-1:]))
     assert "0, 1 or 2" in cluster.fail("table", "add", "t", table.path, sample_ids=3)
+
+
+def builds_of(cluster: Cluster, name: str) -> set[str]:
+    return {
+        job["job"]
+        for job in cluster.api.json("GET", "/v1/jobs")
+        if f" of {name}" in job["sql"] and job["user"] == "(cluster)"
+    }
+
+
+def test_ids_share_one_pass_and_new_files_are_read_once_for_all_samples(firstlight, tmp_path):
+    table = Table(tmp_path / "t")
+    for number in range(4):
+        write(table.path, number)
+    with running_cluster(firstlight, tmp_path, nodes=2, threads=2) as cluster:
+        cluster.add_sampled_table("t", table, "1/32")
+        assert len(builds_of(cluster, "t")) == 2
+        write(table.path, 4, 600_000)
+        cluster.run("table", "wait", "t")
+        assert len(builds_of(cluster, "t")) == 3
+        assert_estimated(cluster, table, QUERIES)
+        new_parcel = (4 * FILE_ROWS // 150_000 + 2) * 50_000 + 7
+        lookup = f"SELECT step, hour FROM t WHERE parcel_id IN (7, {new_parcel})"
+        assert " 6 of its 176 blocks" in scan_of(cluster, lookup)
+        assert not Oracle({"t": table}, threads=2).run(lookup).difference(final(cluster.api.run(lookup))["rows"])
+
+
+def test_ids_that_are_unique_to_their_rows_leave_room_for_one_that_repeats(cluster_on, tmp_path):
+    rows = "SELECT i AS event_id, 9000000 - i AS request_id, i // 20 AS user_id FROM range(8100000) r(i)"
+    data.write_parquet(tmp_path / "t.parquet", data.select(rows), 100_000)
+    cluster = cluster_on("embedded")
+    cluster.add_sampled_table("t", Table(tmp_path), "1/64")
+    first, second = (it["column"] for it in cluster.api.json("GET", "/v1/tables/t")["sample"]["ids"])
+    assert (first in ("event_id", "request_id"), second) == (True, "user_id")
 
 
 def test_a_small_table_samples_no_id(cluster_on, tmp_path):

@@ -15,7 +15,7 @@ use firstlight_model::{Continuous, Failure, Work};
 use firstlight_sql::{self as sql, Tables, WINDOWED};
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::Streams;
-use firstlight_storage::tables::{SampleDesign, Table};
+use firstlight_storage::tables::Table;
 use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
@@ -102,9 +102,8 @@ impl ProgramLoader {
             (None, Work::Program(program)) => {
                 self.hosting.load(&self.catalog, job, self.account(job, WorkPhase::Load), program, tables).await
             }
-            (None, &Work::Sample { ref table, seed, one_in, levels, ref key, ref pilot }) => {
-                let (table, design) = (tables[table].clone(), SampleDesign { seed, one_in, levels, key: key.clone() });
-                Ok(Arc::new(SampleBuild::new(job, table, design, pilot, self.store.clone())?))
+            (None, Work::Sample { table, pilot, .. }) => {
+                Ok(Arc::new(SampleBuild::new(job, &tables[table], pilot, self.store.clone())?))
             }
         }
     }

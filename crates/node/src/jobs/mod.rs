@@ -9,6 +9,7 @@
 //! | `joined` | a continuous query's own copy of the tables that it joins to |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `sample_plan`, `sample_build` | the plan and the program of the job that builds a table's sample |
+//! | `sample_draw`, `sample_segment`, `sample_uploads` | what that job's mappers draw, and how its reducers write and store it |
 //! | `sample_shuffle` | how a sample's rows travel from that job's mappers to its reducers |
 //! | `partial_results` | bounds the memory that a job's partial results take |
 //! | `event` | what a job tells its clients, as nodes send and store it |
@@ -34,7 +35,10 @@ pub(crate) mod receipt;
 pub(crate) mod report;
 pub(crate) mod result;
 mod sample_build;
+mod sample_draw;
 mod sample_pieces;
 pub(crate) mod sample_plan;
+mod sample_segment;
 mod sample_shuffle;
+mod sample_uploads;
 pub(crate) mod saving;

@@ -1,4 +1,4 @@
-//! The job that builds a segment of a table's kept sample, as a [`Program`].
+//! The job that builds a segment of one or more of a table's kept samples, as a [`Program`].
 //!
 //! ```text
 //! map      a block -> its sampled rows, under hashes that rise with the level and then with the table's order;
@@ -11,41 +11,31 @@
 //! ```
 //!
 //! State is always sorted by hash, and a partition is a range of hashes, so the shuffle itself sorts the sample.
+//! Each segment has partitions of its own, so they share nothing but the read of each block.
 //!
 //! Invariant: no data file's name is used twice, and no file is deleted while its build may still be attached. So the
 //! list that any coordinator saves, even a deposed one, names a whole segment.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array, UInt64Array};
-use arrow::buffer::BooleanBuffer;
-use arrow::compute::{cast, filter_record_batch, take};
+use arrow::array::{RecordBatch, UInt64Array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use arrow::error::ArrowError;
 use bytes::Bytes;
-use firstlight_compute::{
-    ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget, runs,
-};
-use firstlight_model::{BlockId, Chunk, EXTREME_LEVEL, Failure, JobId, Level, stored};
+use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget};
+use firstlight_model::{BlockId, Chunk, JobId, stored};
 use firstlight_storage::shared::SharedStore;
-use firstlight_storage::tables::{
-    BlockLists, BuildOutput, Census, ListDesign, ListFile, ListWriter, Ranks, Sample, SampleDesign, SampleFile,
-    SampleWriter, SampledRow, Screen, StoreFile, Table, Tally, Thresholds,
-};
+use firstlight_storage::tables::{Sample, Table};
 use futures::FutureExt;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
-use crate::cluster::catalog::sample_folder;
-use crate::cluster::wire::{decode, encode};
+use crate::cluster::wire::decode;
 use crate::jobs::job::Job;
-use crate::jobs::sample_pieces::{CANDIDATE_COLUMN, PieceCodec, batch_of, uncopyable, unpacked};
-use crate::jobs::sample_plan::{Pilot, list_key, sources_of};
-use crate::jobs::sample_shuffle::{Coalescer, Entry, HashLayout, LIST_LEVEL};
-
-/// Small pieces are decoded together, so this bounds the memory that the extreme rows take while they are written.
-const PIECES_AT_ONCE: usize = 256;
+use crate::jobs::sample_draw::{self, Draw};
+use crate::jobs::sample_pieces::uncopyable;
+use crate::jobs::sample_plan::{SegmentPlan, list_key};
+use crate::jobs::sample_segment::SegmentBuild;
+use crate::jobs::sample_shuffle::Entry;
+use crate::jobs::sample_uploads::Uploads;
 
 /// The columns of a build's answer, which only says how many files it wrote.
 pub(super) fn answer_schema() -> SchemaRef {
@@ -56,88 +46,33 @@ pub(super) fn answer_schema() -> SchemaRef {
 pub(super) struct SampleBuild {
     job: JobId,
     table: Table,
-    design: SampleDesign,
-    screen: Screen,
-    lists: Option<ListDesign>,
-    hashes: HashLayout,
-    codec: PieceCodec,
+    /// In the order of their partitions. A build that merges earlier segments has only one.
+    segments: Vec<SegmentBuild>,
     /// Every column of the table.
     columns: Vec<usize>,
     store: SharedStore,
     runtime: Handle,
 }
 
-/// What one reducer gives the coordinator.
-#[derive(Default, Serialize, Deserialize)]
-struct Written {
-    thresholds: Thresholds,
-    /// That of the whole build.
-    census: Census,
-    files: Vec<SampleFile>,
-    lists: Vec<ListFile>,
-    /// An encoded page of the pieces of its extreme rows. The screen's budget bounds those of all reducers together.
-    extremes: Bytes,
-}
-
 impl SampleBuild {
     /// Fails at once if the table is one that cannot be sampled.
-    pub(super) fn new(
-        job: &Job,
-        table: Arc<Table>,
-        design: SampleDesign,
-        pilot: &[u8],
-        store: SharedStore,
-    ) -> Result<SampleBuild> {
-        SampleWriter::new(&table, &design, &mut |_| Ok(String::new()))?;
-        let (blocks, Pilot { screen, lists }) = (sources_of(&table, &job.plan.scan), decode(pilot)?);
+    pub(super) fn new(job: &Job, table: &Table, pilot: &[u8], store: SharedStore) -> Result<SampleBuild> {
+        let (table, plans) = (table.for_one_pass(), decode::<Vec<SegmentPlan>>(pilot)?);
+        let segments = plans.into_iter().map(|plan| SegmentBuild::new(&job.plan, table.clone(), plan));
         Ok(SampleBuild {
             job: job.id,
-            hashes: HashLayout { levels: design.levels, blocks, reducers: job.plan.reducers },
-            codec: PieceCodec::new(table.schema()),
-            design,
-            screen,
-            lists,
+            segments: segments.collect::<Result<_>>()?,
             columns: (0..table.schema().fields().len()).collect(),
-            table: table.for_one_pass(),
+            table,
             store,
             runtime: Handle::current(),
         })
     }
 
-    /// Copies `rows` out of a batch of a block, with the columns of a piece.
-    fn copy_rows(
-        &self,
-        block: BlockId,
-        batch: &RecordBatch,
-        rows: &[SampledRow],
-        is_candidate: &BooleanBuffer,
-    ) -> Result<RecordBatch, ArrowError> {
-        let candidates = BooleanBuffer::collect_bool(rows.len(), |row| is_candidate.value(rows[row].place as usize));
-        let mut columns: Vec<ArrayRef> = vec![
-            Arc::new(UInt32Array::from_value(block, rows.len())),
-            Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.position as i64))),
-            Arc::new(BooleanArray::from(candidates)),
-        ];
-        let places = UInt32Array::from_iter_values(rows.iter().map(|row| row.place));
-        for (column, field) in batch.columns().iter().zip(self.table.schema().fields()) {
-            // Strings keep their dictionary, which saves copying and hashing each row's value.
-            let taken = take(column, &places, None)?;
-            columns.push(if field.data_type() == &DataType::Utf8 { taken } else { unpacked(&taken)? });
-        }
-        batch_of(columns)
-    }
-
-    fn piece(&self, level: Level, rows: &RecordBatch) -> Result<Entry> {
-        Entry::piece(&self.codec, &self.hashes, level, rows)
-    }
-
-    fn list_entries(&self, block: BlockId, ranks: &Ranks) -> Vec<Entry> {
-        self.lists.map(|design| Entry::of_lists(&self.hashes, design, block, ranks)).unwrap_or_default()
-    }
-
     /// The key, if that is all that is read of one of the table's own blocks, because a merged segment has its rows.
     fn only_key_of(&self, block: BlockId) -> Option<[usize; 1]> {
-        self.design.key.as_ref().filter(|_| self.table.is_covered_by_sample(block)).map(|key| [key.column])
+        let key = self.segments[0].plan.design.key.as_ref();
+        key.filter(|_| self.table.is_covered_by_sample(block)).map(|key| [key.column])
     }
 
     /// If a chunk's block is of one of the segments that are being merged: those segments, and its number among theirs.
@@ -145,85 +80,8 @@ impl SampleBuild {
         self.table.sample().zip(block.checked_sub(self.table.block_count()))
     }
 
-    /// The page of a block of a segment that is being merged. Its rows keep their level, so the table is not read.
-    fn copy(&self, merged: &Sample, block: BlockId) -> Result<MapOutput> {
-        let columns = [&self.columns[..], &[merged.position_column()]].concat();
-        let batches = merged.read(&self.table, block, &columns, &budget::check)?;
-        let mut sources = merged.sources(block).flat_map(|(source, rows)| std::iter::repeat_n(source, rows as usize));
-        let mut entries = Vec::new();
-        for batch in batches {
-            let blocks = UInt32Array::from_iter_values(Vec::from_iter(sources.by_ref().take(batch.num_rows())));
-            let (own_columns, positions) = batch.columns().split_at(self.columns.len());
-            let mut columns: Vec<ArrayRef> = vec![
-                Arc::new(blocks.clone()),
-                cast(&positions[0], &DataType::Int64).map_err(uncopyable)?,
-                Arc::new(BooleanArray::from(BooleanBuffer::new_unset(batch.num_rows()))),
-            ];
-            columns.extend(own_columns.iter().map(unpacked).collect::<Result<Vec<_>, _>>().map_err(uncopyable)?);
-            let (rows, mut first) = (batch_of(columns).map_err(uncopyable)?, 0);
-            for of_block in blocks.values().chunk_by(|a, b| a == b) {
-                entries.push(self.piece(merged.level_of(block), &rows.slice(first, of_block.len()))?);
-                first += of_block.len();
-            }
-        }
-        // A build that only merges must still give its writers a tally.
-        entries.extend(Entry::tallies(&self.hashes, &Tally::default()));
-        Ok(MapOutput { page: Entry::page_of(entries)?, weight: merged.weight(block), skipped_records: 0 })
-    }
-
-    fn writer<'a>(&'a self, store_file: StoreFile<'a>) -> Result<SampleWriter<'a>> {
-        let memory_bytes = budget::node_limit_bytes().unwrap_or(u64::MAX);
-        Ok(SampleWriter::new(&self.table, &self.design, store_file)?.within(memory_bytes))
-    }
-
-    /// The piece of those rows of a piece of candidates that are extreme, if any are.
-    fn extremes_of(&self, candidates: &Entry, thresholds: &Thresholds) -> Result<Option<Entry>> {
-        let Some(rows) = self.codec.decode(&[candidates.as_piece()]).next().transpose()? else { return Ok(None) };
-        let rows = rows_of_level(&rows, EXTREME_LEVEL, thresholds).map_err(uncopyable)?;
-        (rows.num_rows() > 0).then(|| self.piece(EXTREME_LEVEL, &rows).map(Entry::unscattered)).transpose()
-    }
-
-    /// Writes the rows of some pieces of one level, but for the last few, which stay `unwritten`.
-    fn write(
-        &self,
-        (level, pieces): (Level, &[Entry]),
-        thresholds: &Thresholds,
-        unwritten: &mut Coalescer,
-        writer: &mut SampleWriter<'_>,
-    ) -> Result<()> {
-        for rows in self.codec.decode(&Vec::from_iter(pieces.iter().map(Entry::as_piece))) {
-            budget::check()?;
-            let mut rows = rows_of_level(&rows?, level, thresholds).map_err(uncopyable)?;
-            rows.remove_column(CANDIDATE_COLUMN);
-            unwritten.push(rows)?.map_or(Ok(()), |rows| writer.write(level, &rows))?;
-        }
-        Ok(())
-    }
-
-    /// Writes the level of extreme rows. One writer gives it a few full row groups, which every query reads first.
-    fn write_extremes(&self, partitions: &[Written], thresholds: &Thresholds) -> Result<Vec<SampleFile>> {
-        let pages = partitions.iter().map(|it| runs::decode(it.extremes.clone())).collect::<Result<Vec<_>>>()?;
-        let mut pieces = Vec::from_iter(pages.iter().flat_map(Entry::all_in));
-        Entry::sort(&mut pieces);
-        let mut store_file = |bytes: Bytes| self.store_file(&bytes, "parquet");
-        let (mut writer, mut unwritten) = (self.writer(&mut store_file)?, Coalescer::default());
-        writer.set_thresholds(thresholds.clone());
-        for some in pieces.chunks(PIECES_AT_ONCE) {
-            self.write((EXTREME_LEVEL, some), thresholds, &mut unwritten, &mut writer)?;
-        }
-        unwritten.take()?.map_or(Ok(()), |rows| writer.write(EXTREME_LEVEL, &rows))?;
-        writer.finish()
-    }
-
-    /// Stores a data file under a new name, and gives its location.
-    fn store_file(&self, bytes: &[u8], suffix: &str) -> Result<String> {
-        let key = format!("{}/{:032x}.{suffix}", sample_folder(self.job), rand::random::<u128>());
-        // The store's threads free what they are given, which would never be credited to this task. So they get a copy
-        // that is not charged to it.
-        budget::block_on_uncharged(&self.runtime, async {
-            self.store.put_file(&key, Bytes::copy_from_slice(bytes)).await
-        })?;
-        Ok(self.store.location_of(&key))
+    fn uploads(&self) -> Uploads<'_> {
+        Uploads::new(self.job, &self.store, &self.runtime)
     }
 }
 
@@ -249,40 +107,24 @@ impl Program for SampleBuild {
 
     fn map(&self, &Chunk { block, .. }: &Chunk) -> Result<MapOutput> {
         if let Some((merged, block)) = self.locate(block) {
-            return self.copy(merged, block);
+            let page = Entry::page_of(sample_draw::copy(&self.segments[0], merged, block)?)?;
+            return Ok(MapOutput { page, weight: merged.weight(block), skipped_records: 0 });
         }
-        let mut ranks = self.design.ranks(&self.table, block)?;
-        let mut entries = self.list_entries(block, &ranks);
+        let weight = self.table.weight(block);
         if self.only_key_of(block).is_some() {
-            entries.extend(Entry::tallies(&self.hashes, &Tally::default()));
-            return Ok(MapOutput {
-                page: Entry::page_of(entries)?,
-                weight: self.table.weight(block),
-                skipped_records: 0,
-            });
+            let page = Entry::page_of(sample_draw::list_only(&self.segments[0], block)?)?;
+            return Ok(MapOutput { page, weight, skipped_records: 0 });
         }
+        let mut draws = Vec::from_iter(self.segments.iter().map(|segment| Draw::new(segment, block)));
         let mut batches = self.table.dictionary_batches(block, &self.columns)?;
-        let mut by_level = BTreeMap::<Level, Coalescer>::new();
-        let mut tally = Tally::of_keys(&ranks);
-        let mut emit = |level: Level, rows: Option<RecordBatch>| {
-            rows.map(|rows| self.piece(level, &rows)).transpose().map(|piece| entries.extend(piece))
-        };
         for batch in batches.by_ref() {
             budget::check()?;
             let batch = batch?;
-            let is_candidate = self.screen.candidates(&self.table, block, &batch, &mut tally).map_err(uncopyable)?;
-            let rows = ranks.next_by_level(&is_candidate);
-            let (copies, mut first) = (self.copy_rows(block, &batch, &rows, &is_candidate).map_err(uncopyable)?, 0);
-            for of_level in rows.chunk_by(|a, b| a.level == b.level) {
-                let level = of_level[0].level;
-                emit(level, by_level.entry(level).or_default().push(copies.slice(first, of_level.len()))?)?;
-                first += of_level.len();
-            }
+            draws.iter_mut().try_for_each(|draw| draw.add(&batch))?;
         }
-        by_level.iter_mut().try_for_each(|(&level, rest)| emit(level, rest.take()?))?;
-        entries.extend(Entry::tallies(&self.hashes, &tally));
-        let page = Entry::page_of(entries)?;
-        Ok(MapOutput { page, weight: self.table.weight(block), skipped_records: batches.skipped_records() })
+        let entries = draws.into_iter().map(Draw::finish).collect::<Result<Vec<_>>>()?;
+        let page = Entry::page_of(entries.into_iter().flatten().collect())?;
+        Ok(MapOutput { page, weight, skipped_records: batches.skipped_records() })
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
@@ -290,68 +132,24 @@ impl Program for SampleBuild {
     }
 
     fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
-        let mut store_file = |bytes: Bytes| self.store_file(&bytes, "parquet");
-        let mut writer = self.writer(&mut store_file)?;
-        let mut store_list = |bytes: Bytes| self.store_file(&bytes, "lists");
-        let mut lists = self.lists.map(|design| ListWriter::new(design, &mut store_list));
-        let (mut written, mut extremes) = (Written::default(), Vec::new());
-        let (mut unwritten, mut their_level) = (Coalescer::default(), 0);
-        for page in state {
-            let mut ranked = Vec::new();
-            for entry in Entry::all_in(&page?) {
-                budget::check()?;
-                match entry.level() {
-                    None => {
-                        let tally = entry.tally()?;
-                        written.thresholds = Thresholds::choose(&self.screen, &tally);
-                        written.census = tally.census(&written.thresholds);
-                    }
-                    Some(EXTREME_LEVEL) => extremes.extend(self.extremes_of(&entry, &written.thresholds)?),
-                    Some(LIST_LEVEL) => lists.iter_mut().try_for_each(|lists| entry.write_list(lists))?,
-                    Some(_) => ranked.push(entry),
-                }
-            }
-            for pieces in ranked.chunk_by(|a, b| a.level() == b.level()) {
-                if let Some(level) = pieces[0].level().filter(|&level| level != their_level) {
-                    unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
-                    their_level = level;
-                }
-                self.write((their_level, pieces), &written.thresholds, &mut unwritten, &mut writer)?;
-            }
-        }
-        unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
-        written.lists = lists.map(ListWriter::finish).transpose()?.unwrap_or_default();
-        Ok(encode(&Written { files: writer.finish()?, extremes: runs::encode(&Entry::page_of(extremes)?)?, ..written }))
+        let mut state = state.filter(|page| !page.as_ref().is_ok_and(|page| page.hashes().is_empty())).peekable();
+        // With no state, or none that can be read, every segment gives the same.
+        let hash = state.peek().and_then(|page| page.as_ref().ok()).map_or(0, |page| page.hashes()[0]);
+        let place = self.segments.partition_point(|segment| segment.hashes.span().end <= u64::from(hash));
+        self.segments[place].reduce(Box::new(state), &self.uploads())
     }
 
     fn finish(&self, partitions: &[Bytes], _: &Coverage) -> Result<ProgramAnswer> {
-        let partitions = partitions.iter().map(|it| decode(it)).collect::<Result<Vec<Written>>>()?;
-        // Reducers that disagreed could have put a row in two levels, or in none.
-        if partitions.windows(2).any(|pair| pair[0].thresholds != pair[1].thresholds) {
-            return Err(Failure::Permanent(
-                "the nodes disagree on which rows are extreme; run one version everywhere, and add the table again"
-                    .into(),
-            ));
+        let mut count = 0;
+        for (place, segment) in self.segments.iter().enumerate() {
+            let own = &segment.plan.partitions;
+            let output = segment.finish(&partitions[own.start as usize..own.end as usize], &self.uploads())?;
+            count += output.files.len() as u64;
+            let (key, list) = (list_key(self.job, place), stored::encode(&output));
+            budget::block_on_uncharged(&self.runtime, async { self.store.put(&key, list).await })?;
         }
-        let (thresholds, census) =
-            partitions.first().map(|it| (it.thresholds.clone(), it.census.clone())).unwrap_or_default();
-        let mut files = self.write_extremes(&partitions, &thresholds)?;
-        let list_files = Vec::from_iter(partitions.iter().flat_map(|it| it.lists.iter().cloned()));
-        files.extend(partitions.into_iter().flat_map(|it| it.files));
-        let (count, lists) = (files.len() as u64, self.lists.map(|design| BlockLists { design, files: list_files }));
-        let list = stored::encode(&BuildOutput { files, census, lists });
-        budget::block_on_uncharged(&self.runtime, async { self.store.put(&list_key(self.job), list).await })?;
         let count = Arc::new(UInt64Array::from_value(count, 1));
         let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;
         Ok(ProgramAnswer::plain(1, ArrowRows::encode(&answer)?))
     }
-}
-
-/// The rows of a piece that belong in its level. A candidate that was also drawn by rank has come in two pieces, and this
-/// keeps it in just one. Any other row stays where it is.
-fn rows_of_level(piece: &RecordBatch, level: Level, thresholds: &Thresholds) -> Result<RecordBatch, ArrowError> {
-    let is_candidate = piece.column(CANDIDATE_COLUMN).as_boolean().values();
-    let is_extreme = thresholds.extremes(&piece.columns()[CANDIDATE_COLUMN + 1..], is_candidate)?;
-    let belongs = if level == EXTREME_LEVEL { &is_extreme | &!is_candidate } else { !&is_extreme };
-    filter_record_batch(piece, &belongs.into())
 }

@@ -6,6 +6,7 @@
 //! Invariant: state is in order of hash, then of block, and then of position. A partition's first row is the [`Tally`] of
 //! all the chunks in the state, so every reducer knows the same thresholds before it meets a piece.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -15,8 +16,8 @@ use arrow::compute::concat;
 use arrow::datatypes::{Int64Type, UInt8Type, UInt32Type, UInt64Type};
 use bytes::Bytes;
 use firstlight_compute::{HashRange, Page, Result};
-use firstlight_model::{BlockId, EXTREME_LEVEL, Level, mix};
-use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, ListDesign, ListWriter, Ranks, Tally, decoded_bytes};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Level, Partition, mix};
+use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, ListDesign, ListWriter, Tally, decoded_bytes};
 
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::sample_pieces::{Piece, PieceCodec, batch_of, uncopyable, unpacked};
@@ -53,11 +54,11 @@ impl Entry {
         })
     }
 
-    /// What a block with these `ranks` gives to each bucket of the lists. A bucket has an equal range of the hashes.
-    pub(super) fn of_lists(hashes: &HashLayout, design: ListDesign, block: BlockId, ranks: &Ranks) -> Vec<Entry> {
+    /// What a block whose keys have these sorted `ranks` gives to each bucket of the lists. A bucket has an equal range of the hashes.
+    pub(super) fn of_lists(hashes: &HashLayout, design: ListDesign, block: BlockId, ranks: &[u64]) -> Vec<Entry> {
         let (source, sources) = (hashes.place_of(block), hashes.blocks.len() as u64);
         let entry = |(bucket, bytes): (u32, Bytes)| {
-            let HashRange { start, end } = HashRange::of(bucket, design.buckets());
+            let [start, end] = [bucket, bucket + 1].map(|it| hashes.at(it.into(), design.buckets().into()));
             let hash = (start + (end - start) * source / sources) as u32;
             Entry { hash, source: Some((source as u32, LIST_LEVEL, bucket.into())), is_row_wise: false, bytes }
         };
@@ -69,10 +70,11 @@ impl Entry {
         self.source.map_or(Ok(()), |(source, _, bucket)| writer.write(bucket as u32, source, &self.bytes))
     }
 
-    /// A copy of a chunk's tally for every partition.
+    /// A copy of a chunk's tally for every partition of its segment.
     pub(super) fn tallies(hashes: &HashLayout, tally: &Tally) -> impl Iterator<Item = Entry> {
         let (bytes, reducers) = (encode(tally), hashes.reducers);
-        let first_hashes = (0..reducers).map(move |partition| HashRange::of(partition, reducers).start as u32);
+        let first_hashes =
+            hashes.partitions.clone().map(move |partition| HashRange::of(partition, reducers).start as u32);
         first_hashes.map(move |hash| Entry { hash, source: None, is_row_wise: false, bytes: bytes.clone() })
     }
 
@@ -118,13 +120,19 @@ impl Entry {
     /// The page of these entries, with each partition's tallies added up.
     pub(super) fn page_of(mut entries: Vec<Entry>) -> Result<Page> {
         Entry::sort(&mut entries);
-        let mut merged = Vec::with_capacity(entries.len());
+        let mut merged = Vec::<Entry>::with_capacity(entries.len());
+        // Neighbouring partitions have copies of the same tallies, which are added up only once.
+        let (mut last_terms, mut last_sum) = (Vec::new(), Bytes::new());
         for same in entries.chunk_by(|a, b| a.hash == b.hash && a.source.is_none() && b.source.is_none()) {
             let mut entry = same[0].clone();
             if same.len() > 1 {
-                let mut sum = Tally::default();
-                same.iter().try_for_each(|it| it.tally().map(|tally| sum.add(&tally)))?;
-                entry.bytes = encode(&sum);
+                let terms = Vec::from_iter(same.iter().map(|it| &it.bytes));
+                if terms != last_terms {
+                    let mut sum = Tally::default();
+                    same.iter().try_for_each(|it| it.tally().map(|tally| sum.add(&tally)))?;
+                    (last_terms, last_sum) = (terms, encode(&sum));
+                }
+                entry.bytes = last_sum.clone();
             }
             merged.push(entry);
         }
@@ -181,24 +189,38 @@ pub(super) struct HashLayout {
     pub(super) levels: Level,
     /// The blocks that the build covers, in order.
     pub(super) blocks: Vec<BlockId>,
+    /// The segment has the hashes of these partitions, out of so many `reducers`.
+    pub(super) partitions: Range<Partition>,
     pub(super) reducers: u32,
 }
 
 impl HashLayout {
+    /// All the segment's hashes.
+    pub(super) fn span(&self) -> HashRange {
+        let [first, last] = [self.partitions.start, self.partitions.end - 1].map(|it| HashRange::of(it, self.reducers));
+        HashRange { start: first.start, end: last.end }
+    }
+
+    /// Where one of so many equal `parts` of the segment's hashes starts.
+    fn at(&self, part: u64, parts: u64) -> u64 {
+        let HashRange { start, end } = self.span();
+        start + (end - start) * part / parts
+    }
+
     fn place_of(&self, block: BlockId) -> u64 {
         self.blocks.partition_point(|&it| it < block) as u64
     }
 
     fn range_of(&self, level: Level) -> HashRange {
-        let end = HashRange::ALL.end >> (self.levels - 1 - level);
-        HashRange { start: if level == 0 { 0 } else { end / 2 }, end }
+        let parts = 1 << (self.levels - level);
+        HashRange { start: self.at(u64::from(level > 0), parts), end: self.at(2, parts) }
     }
 
     /// The hash of one piece. A block's pieces get rising hashes where there is room, because the rows of one hash are
     /// never split into pages, and a compressed text file is a single block.
     fn hash(&self, level: Level, block: BlockId, batch_number: u64) -> u32 {
         if level == EXTREME_LEVEL {
-            return mix(block.into(), batch_number) as u32;
+            return self.at(mix(block.into(), batch_number) % HashRange::ALL.end, HashRange::ALL.end) as u32;
         }
         let HashRange { start, end } = self.range_of(level);
         let count = self.blocks.len() as u64;
@@ -218,8 +240,11 @@ mod tests {
 
     #[test]
     fn hashes_rise_in_the_order_of_the_sample_and_no_partition_divides_a_block() {
-        for (levels, blocks, reducers) in [(1, 0..1, 3), (4, 90..97, 5), (3, 0..8, 8), (24, 0..1_000, 200)] {
-            let layout = HashLayout { levels, blocks: blocks.clone().collect(), reducers };
+        let alone = [(1, 0..1, 3), (4, 90..97, 5), (3, 0..8, 8), (24, 0..1_000, 200)];
+        let alone = alone.map(|(levels, blocks, reducers)| (levels, blocks, 0..reducers, reducers));
+        let beside_others = [(1, 0..1, 1..2, 3), (4, 90..97, 2..7, 7), (13, 0..1_000, 700..703, 2000)];
+        for (levels, blocks, partitions, reducers) in alone.into_iter().chain(beside_others) {
+            let layout = HashLayout { levels, blocks: blocks.clone().collect(), partitions, reducers };
             let partition_of = |hash| (0..reducers).find(|&it| u64::from(hash) < HashRange::of(it, reducers).end);
             let mut previous = 0;
             for (level, block) in (0..levels).flat_map(|level| blocks.clone().map(move |block| (level, block))) {
@@ -228,6 +253,9 @@ mod tests {
                 assert!(previous <= first && first <= last);
                 assert!(range.start <= first.into() && u64::from(last) < range.end);
                 assert_eq!(partition_of(first), partition_of(last));
+                for hash in [first, layout.hash(EXTREME_LEVEL, block, 0)] {
+                    assert!(layout.partitions.contains(&partition_of(hash).unwrap()));
+                }
                 previous = last;
             }
         }
@@ -235,7 +263,7 @@ mod tests {
 
     #[test]
     fn the_candidates_of_an_incident_are_spread_over_all_the_reducers() {
-        let layout = HashLayout { levels: 13, blocks: (0..400_000).collect(), reducers: 200 };
+        let layout = HashLayout { levels: 13, blocks: (0..400_000).collect(), partitions: 0..200, reducers: 200 };
         let mut pieces = [0; 200];
         for (block, batch) in (7000..8000).flat_map(|block| (0..15).map(move |batch| (block, batch))) {
             pieces[((u64::from(layout.hash(EXTREME_LEVEL, block, batch)) * 200) >> u32::BITS) as usize] += 1;

@@ -8,11 +8,11 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::{Failure, JobId};
+use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::Ending;
 use firstlight_storage::retry::retry_transient;
 use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -183,14 +183,23 @@ impl SampleKeeper {
         let builds: Vec<_> = futures::stream::iter(builds).map(advance).buffered(TABLES_AT_ONCE).collect().await;
 
         let is_large = |table: &SampledTable| table.sample.backlog_bytes > LARGE_BUILD_BYTES;
-        let (mut running, mut large) = (0, 0);
+        let (mut running, mut large, mut counted) = (0, 0, HashSet::new());
         for (phase, job, table) in builds.iter().filter(|it| !matches!(it.0, BuildPhase::Queued | BuildPhase::Ended)) {
+            if !counted.insert(*job) {
+                continue;
+            }
             let is_stalled = queue.is_stalled(*job, *phase);
             running += usize::from(!is_stalled);
             // A large job holds much state, and commits seldom even when all is well.
             large += usize::from(is_large(table) && !(is_stalled && *phase == BuildPhase::Starting));
         }
+        let starting = builds.iter().filter(|it| it.0 == BuildPhase::Starting);
+        let mut starting_tables = HashSet::<String>::from_iter(starting.map(|(.., table)| table.name.clone()));
         for (_, job, table) in builds.into_iter().filter(|it| it.0 == BuildPhase::Queued) {
+            // A build that is starting may take on its table's other samples.
+            if starting_tables.contains(&table.name) {
+                continue;
+            }
             // The samples of ids always leave room for a main one.
             let reserved = usize::from(table.id.is_some());
             if running + reserved >= BUILDS_MAX || (is_large(&table) && large + reserved >= LARGE_BUILDS_MAX) {
@@ -202,6 +211,7 @@ impl SampleKeeper {
                 running += 1;
                 large += usize::from(is_large(&table));
             }
+            starting_tables.insert(table.name.clone());
             let keeper = self.clone();
             let start = async move {
                 keeper.phase_after(keeper.submit(job, &table).await, job, &table).await;
@@ -248,22 +258,53 @@ impl SampleKeeper {
                 Some((_, plan)) if self.catalog.has_moved_on(table, plan.sampled.as_ref()).await? => {
                     self.start_again(job, table).await
                 }
+                // The cause may lie with a sample that joined the build, so the first is tried once more, alone.
+                Some((_, plan)) if leads_others(&plan, table) => self.start_again(job, table).await,
                 _ => Err(Failure::Permanent(why)),
             },
         }
     }
 
     async fn submit(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
-        let Some(input) = self.catalog.build_input(table).await? else { return Ok(BuildPhase::Ended) };
-        let pilot = sample_plan::pilot(&input, table.sample.design.clone()).await?;
-        let plan =
-            sample_plan::plan(&table.name, input, table.sample.design.clone(), &pilot, &self.membership.members());
+        let Some(input) = self.catalog.build_input(table, self.threads()).await? else { return Ok(BuildPhase::Ended) };
+        let joining = self.joining(job, table, &input).await?;
+        let mut designs = vec![table.sample.design.clone()];
+        designs.extend(joining.iter().map(|(_, other)| other.sample.design.clone()));
+        let segments = try_join_all(designs.into_iter().map(|design| sample_plan::pilot(&input, design))).await?;
+        for (own_job, other) in &joining {
+            self.catalog.change_sample(other, &SampleChange::Joined { job: *own_job, leader: job }).await?;
+        }
+        let plan = sample_plan::plan(&table.name, input, segments, &self.membership.members());
         self.submitter.submit_planned(job, plan, &[]).await.map(|()| BuildPhase::Running(None))
     }
 
+    fn threads(&self) -> u32 {
+        self.membership.members().iter().map(|member| member.threads).sum()
+    }
+
+    /// The table's other samples that wait for a build of the same `input` as `job`, each with the job that it names.
+    async fn joining(
+        &self,
+        job: JobId,
+        table: &SampledTable,
+        input: &BuildInput,
+    ) -> Result<Vec<(JobId, SampledTable)>, Failure> {
+        let mut joining = Vec::new();
+        for other in self.catalog.id_samples_beside(table).await? {
+            if let Some(own_job) = other.sample.running_build()
+                && (own_job == job || self.records.plan(own_job).await?.is_none())
+                && self.catalog.build_input(&other, self.threads()).await?.is_some_and(|own| own.is_shared_with(input))
+            {
+                joining.push((own_job, other));
+            }
+        }
+        Ok(joining)
+    }
+
     async fn attach(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
-        let (plan, files) = tokio::try_join!(self.records.plan(job), sample_plan::files_of(self.records.store(), job))?;
-        let Some(((pin, scan), files)) = plan.and_then(|plan| Some((plan.sampled?, plan.scan))).zip(files) else {
+        let Some(plan) = self.records.plan(job).await? else { return self.start_again(job, table).await };
+        let files = sample_plan::files_of(self.records.store(), (job, &plan), &table.sample.design).await?;
+        let (Some(pin), scan, Some(files)) = (plan.sampled, plan.scan, files) else {
             return self.start_again(job, table).await;
         };
         let input = match self.catalog.table(&pin).await {
@@ -312,6 +353,12 @@ impl SampleKeeper {
         }
         Ok(())
     }
+}
+
+/// Whether other samples have joined the build of `plan`, which was started for that of `table`.
+fn leads_others(plan: &Plan, table: &SampledTable) -> bool {
+    let designs = sample_plan::designs_of(plan);
+    designs.len() > 1 && designs[0] == table.sample.design
 }
 
 /// Logs the failure of a step that the next pass will take again.

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::sample_record::SampleRecord;
-use super::{Catalog, CatalogEntry, LatestTables, run_blocking};
+use super::{Catalog, CatalogEntry, LatestTables, SampledTable, run_blocking};
 
 /// The exact answer of a smaller table comes about as soon as an estimate would.
 const TABLE_ROWS_MIN: u64 = 8_000_000;
@@ -36,7 +36,10 @@ impl CatalogEntry {
     /// Whether the table's ids are still to be chosen.
     fn needs_survey(&self) -> bool {
         let rows = self.summary.rows.unwrap_or(self.summary.bytes / TEXT_BYTES_PER_ROW);
-        self.sample.as_ref().is_some_and(|main| main.segments().next().is_some() && main.wanted_ids() > 0)
+        // A growing table's sample may always have a small backlog.
+        let is_built =
+            |main: &SampleRecord| main.segments().next().is_some() && main.backlog_bytes <= self.summary.bytes / 8;
+        self.sample.as_ref().is_some_and(|main| is_built(main) && main.wanted_ids() > 0)
             && rows >= TABLE_ROWS_MIN
             && self.summary.bytes / 2 >= self.ids.surveyed_bytes
     }
@@ -72,6 +75,18 @@ impl Catalog {
     pub(crate) fn tables_to_survey(listing: &Listing) -> Vec<String> {
         let entries = listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok());
         entries.filter(CatalogEntry::needs_survey).map(|entry| entry.summary.name).collect()
+    }
+
+    /// The samples of ids that the table of `sample` has besides it, as they are now.
+    pub(crate) async fn id_samples_beside(&self, sample: &SampledTable) -> Result<Vec<SampledTable>, Failure> {
+        let entry = if sample.stream.is_none() { self.entry(&sample.name).await? } else { None };
+        let of_ids = entry.into_iter().flat_map(|entry| entry.ids.samples).map(|record| SampledTable {
+            name: sample.name.clone(),
+            stream: None,
+            id: record.key_name().map(str::to_owned),
+            sample: record,
+        });
+        Ok(of_ids.filter(|other| other.id != sample.id).collect())
     }
 
     /// Chooses a table's ids, and asks for their samples. Those that it has already stay, as far as they still serve.

@@ -1,7 +1,7 @@
 //! What the catalog records of one table's kept sample: its segments, and the build that is to add another.
 //!
 //! Invariant: a record names one build at a time, by a random job id that is stored before the job exists, and is never
-//! named as running again once it has left. Only that build can add a segment.
+//! named as running again once it has left. Only that build can add a segment. Several of a table's records may name one.
 
 use std::sync::Arc;
 
@@ -146,6 +146,11 @@ impl SampleRecord {
     pub(super) fn begin_build(&mut self) {
         self.job = Some(JobId(rand::random()));
         self.status = BuildStatus::Building { needs_another: false };
+    }
+
+    /// Names the build of another of the table's samples, in place of the one that is waiting for its turn.
+    pub(super) fn join_build(&mut self, job: JobId) {
+        self.job = Some(job);
     }
 
     /// Chooses a new design if the table has outgrown this one. No build may be running.

@@ -23,7 +23,7 @@ use super::sample_record::{BuildStatus, SampleRecord};
 use super::source_record::SourceRecord;
 use super::{Catalog, CatalogEntry, PREFIX, index_name, pinned_index_name, run_blocking};
 
-/// Where samples' files are in the shared store. Each segment has a folder, which is named after its build.
+/// Where samples' files are in the shared store. Each build has a folder for its segments.
 pub(crate) const SAMPLES: &str = "samples";
 
 /// Where the records of streams' samples are in the metadata store, by the stream's id.
@@ -31,6 +31,9 @@ const STREAM_PREFIX: &str = "stream-samples/";
 
 /// A build reads at most so many stretches of its table, which its plan must list. The next build takes the rest.
 const BUILD_RANGES_MAX: usize = 16 << 10;
+
+/// A first sample is built in parts if the table has this much for each of the cluster's threads, which is about ten seconds' work.
+const PARTED_BYTES_FOR_A_THREAD: u64 = 1 << 30;
 
 /// A backlog of this size gets a build within ten minutes, which then deletes the copies of expired records too.
 const EXPIRED_SEGMENT_ROWS: u64 = 50_000;
@@ -59,6 +62,8 @@ pub(crate) enum SampleChange {
     Failed { job: JobId, why: String },
     /// What the job did is lost, through no fault of the table.
     Lost { job: JobId },
+    /// The job has not been started, and the `leader` that builds another of the table's samples is to do its work too.
+    Joined { job: JobId, leader: JobId },
     /// This node has found some of the segments lost or damaged.
     Damaged,
     /// A stream's sample should cover the table as it is now.
@@ -80,6 +85,14 @@ pub(crate) struct BuildInput {
     pub(crate) table: Arc<Table>,
     /// The blocks of the table itself that are to be sampled, in order.
     pub(crate) blocks: Vec<BlockId>,
+}
+
+impl BuildInput {
+    /// Whether one job can serve both: they are the same blocks of the same files, and neither has segments to merge.
+    pub(crate) fn is_shared_with(&self, other: &BuildInput) -> bool {
+        let pin = self.table.pin("");
+        pin.sample.is_empty() && pin == other.table.pin("") && self.blocks == other.blocks
+    }
 }
 
 impl SampledTable {
@@ -199,8 +212,8 @@ impl Catalog {
         Ok(streams)
     }
 
-    /// What the running build of `table` is to read, if it starts now. `None` if it is no longer wanted.
-    pub(crate) async fn build_input(&self, table: &SampledTable) -> Result<Option<BuildInput>, Failure> {
+    /// What the running build of `table` is to read, if it starts now on so many `threads`. `None` if it is no longer wanted.
+    pub(crate) async fn build_input(&self, table: &SampledTable, threads: u32) -> Result<Option<BuildInput>, Failure> {
         let Some((sample, entry)) = self.if_still_building(table).await? else { return Ok(None) };
         let files = self.current_files(table, entry.as_ref()).await?;
         // A job can pin a stream's table only once that version is stored.
@@ -208,7 +221,12 @@ impl Catalog {
         let mut segments = self.sound_segments(&sample).await?;
         segments.retain(|segment| *segment.design() == sample.design);
         let coverage = SampleCoverage::of(&files, &segments)?;
-        let blocks = Vec::from_iter(coverage.uncovered().ranges().iter().take(BUILD_RANGES_MAX).cloned().flatten());
+        let mut blocks = Vec::from_iter(coverage.uncovered().ranges().iter().take(BUILD_RANGES_MAX).cloned().flatten());
+        // A part of a new design would replace all of the old one, and the samples of ids want the same blocks.
+        let is_first = entry.is_some_and(|it| it.ids.samples.is_empty()) && segments.len() == sample.segments().count();
+        if is_first && files.summary("").bytes >= PARTED_BYTES_FOR_A_THREAD * u64::from(threads) {
+            blocks = next_part(&files, blocks);
+        }
         let merged = coverage.to_merge(blocks.iter().map(|&block| files.weight(block)).sum());
         let merged = merged.into_iter().filter(|&place| coverage.segments[place].weight > 0);
         let pin = PinnedTable { sample: merged.map(|place| segments[place].id()).collect(), ..files.pin(&table.name) };
@@ -285,9 +303,16 @@ impl Catalog {
     ) -> Result<SampleRecord, Failure> {
         use SampleChange::*;
         match change {
-            Built { job, .. } | Failed { job, .. } | Lost { job } if sample.running_build() != Some(*job) => {}
+            Built { job, .. } | Failed { job, .. } | Lost { job } | Joined { job, .. }
+                if sample.running_build() != Some(*job) => {}
             Failed { why, .. } => sample.status = BuildStatus::Failed(why.clone()),
             Lost { .. } => sample.begin_build(),
+            &Joined { leader, .. } => {
+                let mut records = entry.iter().flat_map(|entry| entry.sample.iter().chain(&entry.ids.samples));
+                if records.any(|record| record.running_build() == Some(leader)) {
+                    sample.join_build(leader);
+                }
+            }
             Wanted if sample.running_build().is_some() => sample.status = BuildStatus::Building { needs_another: true },
             Wanted => {
                 let (files, segments) = (self.current_files(table, entry).await?, self.sound_segments(&sample).await?);
@@ -404,6 +429,16 @@ impl Catalog {
         let (_, _, sample): (String, StreamId, _) = decode(&stored.value)?;
         Ok(Some((stored.version, sample)))
     }
+}
+
+/// The last quarter of `table`, and then the one before, and then the rest, given the `uncovered` blocks. Files tend to sort
+/// by age, and most queries are of the newest, which can then start from the sample long before it is whole.
+fn next_part(table: &Table, mut uncovered: Vec<BlockId>) -> Vec<BlockId> {
+    let quarter = table.block_count() as usize / 4;
+    if quarter > 0 && 2 * uncovered.len() > 5 * quarter {
+        uncovered.drain(..uncovered.len() - quarter);
+    }
+    uncovered
 }
 
 fn stream_key(stream: StreamId) -> String {

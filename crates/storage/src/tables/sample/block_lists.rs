@@ -22,19 +22,22 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::checksums::read_checked;
 use super::design::approximate_rows;
-use super::{Ranks, Sample, SampleDesign, StoreFile};
+use super::radix_sort::sort_hashes;
+use super::{Sample, SampleDesign, StoreFile};
 use crate::objects::without_waiting_for_outages;
 use crate::tables::Table;
 use crate::tables::files::Folder;
 use crate::tables::indexing::thread_pool;
 use crate::tables::inspection::in_parallel;
 
-/// One key's lists may take this share of the table's bytes, or so many bytes if that is more.
+/// One key's lists are more precise than the least only within this share of the table's bytes, or so many bytes if that is more.
 const BYTES_SHARE_MAX: f64 = 0.024;
 const BYTES_ALLOWED: f64 = 4e9;
-/// A list names one block in two to this power by chance. Lists that cannot afford the least are not kept.
+/// A list names one block in two to this power by chance.
 const PRECISION_BITS_MAX: f64 = 10.0;
-const PRECISION_BITS_MIN: f64 = 2.0;
+const PRECISION_BITS_MIN: f64 = 7.0;
+/// Nor does it name more blocks than this by chance. A plan can list twice as many, and must read all that lie between more.
+const CHANCE_BLOCKS_MAX: f64 = 8192.0;
 /// What a pair of slot and source takes beyond those bits.
 const OVERHEAD_BITS: f64 = 2.5;
 /// A block is one piece of the shuffle for each bucket.
@@ -43,8 +46,11 @@ const SLOT_BITS_MAX: u32 = 36;
 
 const PAGE_BITS: u32 = 7;
 const HEADER_BYTES: usize = (1 << PAGE_BITS) * 2 * size_of::<u64>();
-/// A file's pairs are sorted in memory, at 16 bytes each.
-const FILE_PAIRS_MAX: usize = 2 << 20;
+/// A file's pairs are sorted in memory, at 10 bytes each.
+const FILE_PAIRS_MAX: usize = 4 << 20;
+/// A bucket has from one to two times this many pairs, until there are the most buckets. Smaller ones would let more
+/// reducers share the work, but each costs a file, and a piece of every block.
+const BUCKET_PAIRS: f64 = (1 << 20) as f64;
 
 /// The pilot reads at most this many batches of each of so many blocks.
 const PILOT_BATCHES: usize = 16;
@@ -81,7 +87,7 @@ pub struct ListFile {
 }
 
 impl ListDesign {
-    /// The layout for a build that covers this `share` of `table`, if `design` has a key and its lists can be afforded.
+    /// The layout for a build that covers this `share` of `table`, if `design` has a key.
     /// This reads the key in a few blocks.
     pub fn from_pilot(table: &Table, design: &SampleDesign, share: f64) -> Result<Option<ListDesign>, Failure> {
         let Some(key) = &design.key else { return Ok(None) };
@@ -97,16 +103,18 @@ impl ListDesign {
             }
         }
         let pairs = approximate_rows(table) as f64 * pairs_found as f64 / rows_read as f64;
-        Ok(ListDesign::within_budget(pairs, table.block_count(), table.index.layout.files.bytes() as f64, share))
+        Ok(Some(ListDesign::new(pairs, table.block_count(), table.index.layout.files.bytes() as f64, share)))
     }
 
-    fn within_budget(pairs: f64, blocks: u32, table_bytes: f64, share: f64) -> Option<ListDesign> {
+    fn new(pairs: f64, blocks: u32, table_bytes: f64, share: f64) -> ListDesign {
         let affordable_bits = 8.0 * BYTES_ALLOWED.max(BYTES_SHARE_MAX * table_bytes) / pairs - OVERHEAD_BITS;
-        let slot_bits = ((pairs / f64::from(blocks)).log2() + affordable_bits.min(PRECISION_BITS_MAX)) as u32;
-        let slot_bits = slot_bits.clamp(PAGE_BITS + BUCKET_BITS_MAX, SLOT_BITS_MAX);
-        // Small buckets let many reducers share the work, and leave each with one file.
-        let bucket_bits = ((share * pairs / (FILE_PAIRS_MAX / 8) as f64).log2() as u32).min(BUCKET_BITS_MAX);
-        (affordable_bits >= PRECISION_BITS_MIN).then_some(ListDesign { slot_bits, bucket_bits })
+        let least_bits = PRECISION_BITS_MIN.max((f64::from(blocks) / CHANCE_BLOCKS_MAX).log2());
+        let block_bits = (pairs / f64::from(blocks)).log2();
+        let slot_bits = (block_bits + affordable_bits.min(PRECISION_BITS_MAX)).max((block_bits + least_bits).ceil());
+        ListDesign {
+            slot_bits: (slot_bits as u32).clamp(PAGE_BITS + BUCKET_BITS_MAX, SLOT_BITS_MAX),
+            bucket_bits: ((share * pairs / BUCKET_PAIRS).log2() as u32).min(BUCKET_BITS_MAX),
+        }
     }
 
     /// How many buckets there are.
@@ -114,10 +122,9 @@ impl ListDesign {
         1 << self.bucket_bits
     }
 
-    /// What a block with these `ranks` gives to each bucket that it has keys in.
-    pub fn pieces(&self, ranks: &Ranks) -> Vec<(u32, Bytes)> {
-        let mut slots = Vec::from_iter(ranks.of_whole_keys().map(|rank| self.slot_of(rank)));
-        slots.sort_unstable();
+    /// What a block gives to each bucket that it has keys in, given [their ranks](super::Ranks::of_whole_keys).
+    pub fn pieces(&self, ranks: &[u64]) -> Vec<(u32, Bytes)> {
+        let mut slots = Vec::from_iter(ranks.iter().map(|&rank| self.slot_of(rank)));
         slots.dedup();
         let by_bucket = slots.chunk_by(|&a, &b| self.bucket_of(a) == self.bucket_of(b));
         by_bucket.map(|slots| (self.bucket_of(slots[0]), encode_gaps(slots.iter().copied()).into())).collect()
@@ -141,23 +148,26 @@ pub struct ListWriter<'a> {
     design: ListDesign,
     store: StoreFile<'a>,
     bucket: u32,
-    pairs: Vec<(u64, u32)>,
+    /// The pieces of the open file, each after its source, and how many pairs they have.
+    pieces: Vec<(u32, Vec<u8>)>,
+    pairs: usize,
     files: Vec<ListFile>,
 }
 
 impl<'a> ListWriter<'a> {
     /// A writer that gives its files to `store`.
     pub fn new(design: ListDesign, store: StoreFile<'a>) -> ListWriter<'a> {
-        ListWriter { design, store, bucket: 0, pairs: Vec::new(), files: Vec::new() }
+        ListWriter { design, store, bucket: 0, pieces: Vec::new(), pairs: 0, files: Vec::new() }
     }
 
     /// Takes one of the [pieces](ListDesign::pieces) of the block that is this `source` of the segment.
     pub fn write(&mut self, bucket: u32, source: u32, piece: &[u8]) -> Result<(), Failure> {
-        if bucket != self.bucket || self.pairs.len() >= FILE_PAIRS_MAX {
+        if bucket != self.bucket || self.pairs >= FILE_PAIRS_MAX {
             self.close_file()?;
         }
         self.bucket = bucket;
-        self.pairs.extend(decode_gaps(piece)?.into_iter().map(|slot| (slot, source)));
+        self.pairs += postcard::from_bytes::<usize>(piece).map_err(unreadable)?;
+        self.pieces.push((source, piece.to_vec()));
         Ok(())
     }
 
@@ -168,17 +178,21 @@ impl<'a> ListWriter<'a> {
     }
 
     fn close_file(&mut self) -> Result<(), Failure> {
-        let of_pairs = || self.pairs.iter().map(|&(_, source)| source);
-        let Some((first, last)) = of_pairs().min().zip(of_pairs().max()) else { return Ok(()) };
+        let sources = || self.pieces.iter().map(|&(source, _)| source);
+        let Some((first, last)) = sources().min().zip(sources().max()) else { return Ok(()) };
         let span = u64::from(last - first) + 1;
-        let mut pages = vec![Vec::<u64>::new(); 1 << PAGE_BITS];
-        for (slot, source) in self.pairs.drain(..) {
-            pages[self.design.page_of(slot)].push(slot * span + u64::from(source - first));
+        let page_pairs = (std::mem::take(&mut self.pairs) * 9 / 8) >> PAGE_BITS;
+        let mut pages = Vec::from_iter((0..1 << PAGE_BITS).map(|_| Vec::with_capacity(page_pairs)));
+        for (source, piece) in self.pieces.drain(..) {
+            for slot in decode_gaps(&piece)? {
+                pages[self.design.page_of(slot)].push(slot * span + u64::from(source - first));
+            }
         }
+        let mut compressor = zstd::bulk::Compressor::new(1).map_err(unreadable)?;
         let (mut file, mut body) = (Vec::new(), Vec::<u8>::new());
         for mut numbers in pages {
-            numbers.sort_unstable();
-            let page = zstd::bulk::compress(&encode_gaps(numbers), 1).map_err(unreadable)?;
+            sort_hashes(&mut numbers);
+            let page = compressor.compress(&encode_gaps(numbers)).map_err(unreadable)?;
             body.extend(&page);
             file.put_u64_le(body.len() as u64);
             file.put_u64_le(xxh3_64(&page));
@@ -247,7 +261,7 @@ impl Sample {
     }
 }
 
-/// Rising numbers, as the varints of their differences.
+/// Rising numbers, as the varints of their count and of their differences.
 fn encode_gaps(numbers: impl IntoIterator<Item = u64>) -> Vec<u8> {
     let mut previous = 0;
     let gaps = Vec::from_iter(numbers.into_iter().map(|number| number - std::mem::replace(&mut previous, number)));
@@ -269,12 +283,40 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lists_are_as_precise_as_their_budget_allows() {
+    fn lists_are_as_precise_as_their_budget_allows_and_always_name_few_blocks() {
         // Blocks of 2^16 keys, in a table of 15 bytes to a row with so many rows to each pair.
-        let precision = |rows: f64, rows_per_pair: f64| {
-            let pairs = rows / rows_per_pair;
-            ListDesign::within_budget(pairs, (pairs / 65_536.0) as u32, 15.0 * rows, 1.0).map(|it| it.slot_bits - 16)
+        let precision = |(rows, rows_per_pair): (f64, f64)| {
+            let blocks = (rows / rows_per_pair / 65_536.0) as u32;
+            ListDesign::new(f64::from(blocks) * 65_536.0, blocks, 15.0 * rows, 1.0).slot_bits - 16
         };
-        assert_eq!([precision(1e8, 1.0), precision(2e12, 3.0), precision(2e12, 1.0)], [Some(10), Some(6), None]);
+        let tables = [(1e8, 1.0), (2.7e9, 1.0), (7.4e9, 1.0), (3e10, 1.0), (2e12, 3.0), (2e12, 1.0)];
+        assert_eq!(tables.map(precision), [10, 9, 7, 7, 11, 12]);
+    }
+
+    #[test]
+    fn the_lists_of_a_table_of_30_billion_rows_name_a_keys_block_and_under_a_hundredth_of_the_others() {
+        let (blocks, block_rows) = (250_000, 120_000);
+        let design = ListDesign::new(3e10, blocks, 18.0 * 3e10, 1.0);
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = |bytes: Bytes| {
+            let path = folder.path().join(format!("{}.lists", xxh3_64(&bytes)));
+            std::fs::write(&path, bytes).unwrap();
+            Ok(path.to_str().unwrap().to_owned())
+        };
+        // Only the keys of the first bucket are made, and only for enough blocks to fill more than one file.
+        let (sources, mut writer) = (40_000, ListWriter::new(design, &mut store));
+        let rank = |source: u32, key: u32| firstlight_model::mix(source.into(), key.into()) >> design.bucket_bits;
+        for source in 0..sources {
+            let mut ranks = Vec::from_iter((0..block_rows / design.buckets()).map(|key| rank(source, key)));
+            ranks.sort_unstable();
+            design.pieces(&ranks).into_iter().for_each(|(bucket, piece)| writer.write(bucket, source, &piece).unwrap());
+        }
+        let files = writer.finish().unwrap();
+        assert_eq!(files.len(), 2);
+        for source in (0..sources).step_by(1999) {
+            let slots = [design.slot_of(rank(source, 5))];
+            let named = Vec::from_iter(files.iter().flat_map(|file| file.look_up(&design, &slots).unwrap()));
+            assert!(named.contains(&source) && named.len() < sources as usize / 100, "{}", named.len());
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! Invariant: a census affects only intervals and coverage. No exact answer depends on it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
@@ -14,7 +14,7 @@ use arrow::error::ArrowError;
 use firstlight_model::BlockId;
 use serde::{Deserialize, Serialize};
 
-use super::{Ranks, Sample, Thresholds};
+use super::{Sample, Thresholds};
 use crate::tables::Table;
 
 /// A key that the survey of a few blocks has missed is crowded into others, and so is among the largest few of each.
@@ -51,11 +51,17 @@ impl Census {
         Ok(())
     }
 
-    /// Takes in the keys of a whole block.
-    pub(super) fn add_keys(&mut self, ranks: &Ranks) {
-        let mut rows = HashMap::<u64, u64>::new();
-        ranks.of_whole_keys().for_each(|rank| *rows.entry(rank).or_default() += 1);
-        self.add(&Census { key_rows: largest(rows, KEYS_OF_A_BLOCK), ..Census::default() });
+    /// Takes in the sorted `ranks` of the keys of a whole block.
+    pub(super) fn add_keys(&mut self, ranks: &[u64]) {
+        let mut largest = Vec::<(u64, u64)>::new();
+        for of_key in ranks.chunk_by(|a, b| a == b) {
+            let rows = of_key.len() as u64;
+            if largest.get(KEYS_OF_A_BLOCK - 1).is_none_or(|&(_, least)| rows > least) {
+                largest.insert(largest.partition_point(|&(_, other)| other >= rows), (of_key[0], rows));
+                largest.truncate(KEYS_OF_A_BLOCK);
+            }
+        }
+        self.add(&Census { key_rows: largest.into_iter().collect(), ..Census::default() });
     }
 
     /// Adds the census of other blocks.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::key::{for_each_fingerprint, unhashable};
+use super::radix_sort::sort_hashes;
 use super::sizing::{default_one_in, one_in_for_an_id};
 use crate::simd;
 use crate::tables::{Format, Table};
@@ -77,17 +78,22 @@ impl SampleDesign {
 
     /// The ranks of one block's rows, from its first. If the design has a key, this reads that column of the block.
     pub fn ranks(&self, table: &Table, block: BlockId) -> Result<Ranks, Failure> {
-        let mut by_key = Vec::new();
+        let mut ranks = self.ranks_before_keys(table, block);
         if let Some(key) = &self.key {
             for batch in table.dictionary_batches(block, &[key.column])? {
-                by_key.extend(self.ranks_of_keys(batch?.column(0))?);
+                ranks.add_keys(self, batch?.column(0))?;
             }
         }
+        Ok(ranks)
+    }
+
+    /// The same, for a caller that reads the key itself. It must [add](Ranks::add_keys) each row's before it asks about that row.
+    pub fn ranks_before_keys(&self, table: &Table, block: BlockId) -> Ranks {
         let layout = &table.index.layout;
         let block = layout.block(block);
         let file_key = xxh3_64_with_seed(layout.files[block.file as usize].path.as_bytes(), self.seed);
         let limits = (0..self.levels).map(|level| self.rank_limit(level)).collect();
-        Ok(Ranks { limits, file_key, by_key, start: block.start, position: block.start })
+        Ranks { limits, file_key, by_key: Vec::new(), start: block.start, position: block.start }
     }
 
     /// The rank of each of these values of the design's key. NULL and heavy hitters have none.
@@ -146,6 +152,12 @@ pub struct SampledRow {
 }
 
 impl Ranks {
+    /// Takes the `values` of the key of `design` in the block's next rows.
+    pub fn add_keys(&mut self, design: &SampleDesign, values: &ArrayRef) -> Result<(), Failure> {
+        self.by_key.reserve(values.len());
+        design.for_each_rank(values, |_, rank| self.by_key.push(rank))
+    }
+
     /// For each of the next `rows` rows, whether the sample lacks it.
     pub fn next_unsampled(&mut self, rows: usize) -> BooleanArray {
         let (limit, first) = (self.limits[self.limits.len() - 1], self.advance(rows));
@@ -190,9 +202,12 @@ impl Ranks {
         by_level.concat()
     }
 
-    /// The rank of each of the block's rows that has a whole key.
-    pub(super) fn of_whole_keys(&self) -> impl Iterator<Item = u64> {
-        self.by_key.iter().flatten().copied()
+    /// The rank of each of the block's rows that has a whole key, in rising order.
+    pub fn of_whole_keys(self) -> Vec<u64> {
+        let mut ranks = Vec::with_capacity(self.by_key.len());
+        ranks.extend(self.by_key.into_iter().flatten());
+        sort_hashes(&mut ranks);
+        ranks
     }
 
     fn rank_at(&self, position: u64) -> u64 {

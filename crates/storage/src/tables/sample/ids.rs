@@ -34,6 +34,9 @@ const ID_ENDINGS: [&str; 9] = ["id", "key", "number", "_no", "code", "user", "cu
 /// A column with another name is taken only if its values recur this often among the pilot's rows.
 const UNNAMED_ROWS_PER_VALUE_MIN: f64 = 1.5;
 
+/// Values that recur less often than this may be unique to their rows, since the pilot counts them only roughly.
+const REPEATED_ROWS_PER_VALUE_MIN: f64 = 1.1;
+
 /// What the pilot has seen of one column in some blocks.
 #[derive(Clone, Default)]
 struct Seen {
@@ -69,11 +72,16 @@ impl Table {
             let recurs = all.rows as f64 >= UNNAMED_ROWS_PER_VALUE_MIN * all.values();
             let is_large = all.values() >= SEEN_VALUES_MIN && values >= VALUES_MIN;
             if is_large && all.bytes <= VALUE_BYTES_MAX * all.rows && (is_named(column) || recurs) {
-                ids.push((Reverse((is_named(column), values as u64)), column));
+                let repeats = is_named(column) && all.rows as f64 >= REPEATED_ROWS_PER_VALUE_MIN * all.values();
+                ids.push((Reverse((is_named(column), values as u64)), column, repeats));
             }
         }
         ids.sort_unstable();
-        Ok(ids.into_iter().map(|(_, column)| name_of(column).clone()).collect())
+        // An id that is unique to its row serves only lookups, so two of those must not crowd out one that is counted.
+        if let Some(place @ 2..) = ids.iter().position(|&(.., repeats)| repeats) {
+            ids[1..=place].rotate_right(1);
+        }
+        Ok(ids.into_iter().map(|(_, column, _)| name_of(column).clone()).collect())
     }
 
     fn look_at(&self, block: BlockId, columns: &[usize]) -> Result<Vec<Seen>, Failure> {

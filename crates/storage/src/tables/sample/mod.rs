@@ -24,6 +24,7 @@ mod key;
 mod key_bytes;
 mod lowest_levels;
 mod near_linear;
+mod radix_sort;
 mod read;
 mod screen;
 mod segment;

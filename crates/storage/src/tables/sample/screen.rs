@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::census::Census;
 use super::design::approximate_rows;
-use super::{Ranks, SampleDesign, Thresholds};
+use super::{SampleDesign, Thresholds};
 use crate::tables::{BATCH_ROWS, Format, Table};
 
 /// Every query reads the extreme rows before its first estimate, so there are at most this many...
@@ -216,11 +216,9 @@ impl Threshold {
 }
 
 impl Tally {
-    /// The tally of a block with these `ranks`, before any of its rows is screened.
-    pub fn of_keys(ranks: &Ranks) -> Tally {
-        let mut tally = Tally::default();
-        tally.census.add_keys(ranks);
-        tally
+    /// Takes in the [ranks of a block's keys](super::Ranks::of_whole_keys).
+    pub fn add_keys(&mut self, ranks: &[u64]) {
+        self.census.add_keys(ranks);
     }
 
     /// Adds the tally of other rows.

@@ -75,7 +75,7 @@ pub struct BuildOutput {
     pub files: Vec<SampleFile>,
     /// The census of the blocks that it sampled.
     pub census: Census,
-    /// The lists of all its sources, if it has a key and can afford them.
+    /// The lists of all its sources, if it has a key.
     pub lists: Option<BlockLists>,
 }
 
