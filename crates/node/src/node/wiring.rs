@@ -46,7 +46,7 @@ use crate::streams::freezes::Freezes;
 use crate::streams::ingest::Ingest;
 use crate::streams::relay::Relays;
 use crate::streams::sequencing::Sequencing;
-use crate::worker::{ReportOutbox, SharedScans, WorkerServices, Workers};
+use crate::worker::{AwaitedSamples, ReportOutbox, SharedScans, WorkerServices, Workers};
 
 /// The services from which a node's parts are built.
 pub(super) struct Wiring {
@@ -211,6 +211,7 @@ impl Wiring {
             pool: self.pool.clone(),
             run_store: self.run_store.clone(),
             shared_scans: Arc::new(SharedScans::new(self.shared_scan_bytes)),
+            awaited_samples: AwaitedSamples::default(),
         }))
     }
 

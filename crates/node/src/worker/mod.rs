@@ -12,6 +12,7 @@
 //! | `prefetcher` | fetches the blocks of the next chunks from an object store |
 //! | `mapper` | maps one chunk into its parcel |
 //! | `shared_scans` | maps a block that missed the cache for the other jobs that will need it |
+//! | `awaited_samples` | tells which builds of samples the running queries wait for |
 //! | `shuffle` | sends slices and other runs to other nodes, and asks them for theirs |
 //! | `reducer` | merges a partition's state at a cut, and computes its partial result |
 //! | `stage`, `stage_runner` | compute a stage on one partition; share the threads between stages and chunks |
@@ -19,6 +20,7 @@
 //! | `transfer` | encodes and decodes runs a few pages at a time, for the shuffle and for checkpoints |
 //! | `services`, `scope`, `program`, `data` | what those share: the node's handles, and the job's pool, code and runs |
 
+mod awaited_samples;
 mod checkpointer;
 mod data;
 mod driver;
@@ -42,6 +44,7 @@ mod tests;
 mod transfer;
 mod workers;
 
+pub(crate) use self::awaited_samples::AwaitedSamples;
 pub(crate) use self::reports::ReportOutbox;
 pub(crate) use self::services::WorkerServices;
 pub(crate) use self::shared_scans::SharedScans;

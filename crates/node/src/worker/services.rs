@@ -5,6 +5,7 @@ use std::sync::Arc;
 use firstlight_compute::runs::RunStore;
 use firstlight_transport::Exchange;
 
+use super::awaited_samples::AwaitedSamples;
 use super::reports::ReportOutbox;
 use super::shared_scans::SharedScans;
 use crate::cluster::catalog::Catalog;
@@ -38,4 +39,5 @@ pub(crate) struct WorkerServices {
     pub(crate) pool: Pool,
     pub(crate) run_store: RunStore,
     pub(crate) shared_scans: Arc<SharedScans>,
+    pub(crate) awaited_samples: AwaitedSamples,
 }

@@ -32,7 +32,9 @@ pub enum Class {
     Overdue,
     /// What any job's next answer waits for. Such work may also run in its job's own class.
     Refresh,
-    /// Builds of samples.
+    /// The build of a sample that running queries have to do without.
+    AwaitedSample,
+    /// Other builds of samples.
     Upkeep,
     /// Jobs that nobody watches, and the tasks of those that are queued.
     Background,
@@ -42,14 +44,15 @@ pub enum Class {
 
 impl Class {
     /// Every class, in order.
-    pub const ALL: [Class; 8] = {
+    pub const ALL: [Class; 9] = {
         use Class::*;
-        [Opening, Continuous, Finishing, Overdue, Refresh, Upkeep, Background, Spare]
+        [Opening, Continuous, Finishing, Overdue, Refresh, AwaitedSample, Upkeep, Background, Spare]
     };
 
     /// The share of a busy node that the class gets even while earlier classes have work.
     pub const fn floor(self) -> f64 {
         match self {
+            Class::AwaitedSample => 0.60,
             Class::Overdue => 0.35,
             Class::Opening => 0.30,
             Class::Continuous | Class::Finishing => 0.20,

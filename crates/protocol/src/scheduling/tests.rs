@@ -59,6 +59,16 @@ fn opening_takes_all_but_the_floors() {
 }
 
 #[test]
+fn a_sample_that_queries_wait_for_has_most_of_the_node_and_leaves_them_their_floors() {
+    let jobs = [Opening, AwaitedSample].map(|class| ("ann", mapping(class)));
+    assert_eq!(shares(&mut busy_with(&jobs), 20_000), [40, 60]);
+
+    let jobs = [mapping(Opening), mapping(Finishing), refreshing(), mapping(AwaitedSample)].map(|it| ("ann", it));
+    let shares = shares(&mut busy_with(&jobs), 20_000);
+    assert!(matches!(shares, [22..=30, 14..=20, 10..=15, 45..=60]), "{shares:?}");
+}
+
+#[test]
 fn floors_that_add_up_to_more_than_the_node_starve_no_class() {
     let overdue = Demand { awaited: AwaitedMapping::Next, urgency: Urgency::Overdue, ..mapping(Continuous) };
     let jobs = [mapping(Opening), mapping(Finishing), mapping(Upkeep), refreshing(), overdue].map(|it| ("ann", it));

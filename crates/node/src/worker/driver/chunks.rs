@@ -11,7 +11,7 @@ use firstlight_compute::Program;
 use firstlight_compute::budget::Obstacle;
 use firstlight_compute::runs::{Purpose, RunSet};
 use firstlight_model::profile::WorkPhase;
-use firstlight_protocol::{Assignment, AwaitedMapping, ChunkWork, Demand, MapPriority, Phase, Worker};
+use firstlight_protocol::{Assignment, AwaitedMapping, ChunkWork, Class, Demand, MapPriority, Phase, Worker};
 use firstlight_storage::objects::Priority;
 
 use super::WorkerDriver;
@@ -63,7 +63,10 @@ impl WorkerDriver {
     /// What the job now wants of the scheduler.
     pub(super) fn demand(self: &Arc<Self>, worker: &mut Worker<Data>) -> Demand {
         let can_start = worker.map_priority().is_some_and(|next| self.may_map(worker, next));
-        let demand = worker.demand(can_start, self.stage_runner.has_waiting());
+        let mut demand = worker.demand(can_start, self.stage_runner.has_waiting());
+        if self.services.awaited_samples.include(&self.scope.job.plan.work) {
+            (demand.class, demand.chunk) = (Class::AwaitedSample, demand.chunk.map(|_| Class::AwaitedSample));
+        }
         self.scope.job.meter.set_obstacle(self.obstacle(worker, demand.chunk.is_some()));
         demand
     }

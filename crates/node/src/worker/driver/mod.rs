@@ -26,6 +26,7 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
+use super::awaited_samples::SampleWait;
 use super::checkpointer::Checkpointer;
 use super::data::Data;
 use super::pause_points::PausePoint;
@@ -83,6 +84,8 @@ pub(crate) struct WorkerDriver {
 struct DriverState {
     /// `None` once the job has ended. The worker holds all the job's data.
     worker: Option<Worker<Data>>,
+    /// Held until the job has ended, if it has no sample to start from.
+    sample_wait: Option<Arc<SampleWait>>,
     /// What the scheduler was last told.
     demand: Demand,
     /// The revision of the assignment at the last tick.
@@ -124,6 +127,7 @@ impl WorkerDriver {
             table: table.clone(),
             state: Mutex::new(DriverState {
                 worker: Some(worker),
+                sample_wait: services.awaited_samples.wait_of(&job.plan),
                 demand: Demand::of_tasks(Class::Opening),
                 revision: 0,
                 end_checked_at: now,
@@ -214,6 +218,7 @@ impl WorkerDriver {
     pub(super) fn end(&self) {
         let id = self.scope.job.id;
         let worker = self.state.lock().worker.take();
+        drop(self.state.lock().sample_wait.take());
         self.shared_scan.follow(None);
         self.scope.ended.cancel();
         self.scope.job.ended.cancel();
