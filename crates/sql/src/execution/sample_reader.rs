@@ -13,7 +13,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
 use firstlight_model::{BlockId, BlockSet, EXTREME_LEVEL, Scan, mix};
-use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, ScanBatch, UnsampledRows};
+use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, ScanBatch, Table, UnsampledRows};
 
 use super::sampled_scan::SampledScan;
 use crate::error::Result;
@@ -82,12 +82,13 @@ impl SampleReader {
         self.scan_filter.for_block(sample_block).columns
     }
 
-    /// The prefetch of any of the scan's blocks: these columns, and those that decide a row's rank and its unit.
-    pub(crate) fn fetch(&self, block: BlockId, mut columns: Vec<usize>) -> Option<Fetch> {
+    /// The prefetch of any of the scan's blocks: these columns, and those that decide a row's rank and its unit. `table`
+    /// is the sampled one, as its own blocks are read.
+    pub(crate) fn fetch(&self, table: &Table, block: BlockId, mut columns: Vec<usize>) -> Option<Fetch> {
         columns.extend(self.key_column().filter(|key| !columns.contains(key)));
         let reads_positions = self.assigns_units && self.scan.locate(block).is_some();
         columns.extend(reads_positions.then(|| self.scan.sample.position_column()));
-        self.scan.sample.fetch_in_scan(&self.scan.table, block, &columns)
+        self.scan.sample.fetch_in_scan(table, block, &columns)
     }
 
     /// The column by which the table is sampled, if any.

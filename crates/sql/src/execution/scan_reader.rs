@@ -89,8 +89,8 @@ impl ScanReader {
             None => self.scan_filter.columns_to_fetch(block),
         };
         let fetch = match &self.sample {
-            Some(sample) => sample.fetch(block, columns),
-            None => self.table.fetch(block, &columns),
+            Some(sample) => sample.fetch(&self.scan_filter.table, block, columns),
+            None => self.scan_filter.table.fetch(block, &columns),
         };
         // A job must prefetch all its chunks or none.
         fetch.map(|fetch| if self.is_ruled_out(block) { Box::pin(std::future::ready(Ok(()))) } else { fetch })

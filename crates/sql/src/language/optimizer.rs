@@ -13,7 +13,7 @@ use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRul
 use firstlight_model::SqlEdition;
 
 use super::{WINDOWED, dependencies, narrowing, overflow};
-use crate::semantics::{CatalogTable, can_fail};
+use crate::semantics::{CatalogTable, can_fail, chains};
 
 const UNWANTED: [&str; 3] =
     ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
@@ -31,7 +31,10 @@ fn assemble(edition: SqlEdition) -> Optimizer {
     let wanted = Optimizer::new().rules.into_iter().filter(|rule| !UNWANTED.contains(&rule.name()));
     let guarded = wanted.map(without_dependencies).flat_map(|rule| match rule.name() {
         "push_down_filter" => {
-            vec![except(rule, |it| filters_a_total(it) || filters_groups_of_windows(it) || sees_a_key_s_sign(it))]
+            vec![
+                except(rule, |it| filters_a_total(it) || filters_groups_of_windows(it) || sees_a_key_s_sign(it)),
+                bottom_up("balance_chains", |node, _| chains::balance(node)),
+            ]
         }
         // Under `max` of a joined column, the windows would become the inner side of a semi-join.
         "eliminate_join" => vec![except(rule, reads_windows)],

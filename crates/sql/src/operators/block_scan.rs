@@ -32,7 +32,7 @@ impl BlockScan {
         columns: &[usize],
     ) -> impl Iterator<Item = BlockId> + use<> {
         blocks.retain(|&block| !self.filter.lacks_keys(block));
-        self.table.reading_ahead(blocks, columns)
+        if self.is_packed { &self.filter.table } else { &self.table }.reading_ahead(blocks, columns)
     }
 
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<()> {

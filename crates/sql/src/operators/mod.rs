@@ -30,6 +30,7 @@ pub(crate) mod limits;
 pub(crate) mod lineage;
 pub(crate) mod local;
 mod long_replace;
+mod members;
 mod metered;
 mod metered_window;
 mod monotone;

@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, NullArray};
 use arrow::buffer::BooleanBuffer;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::Operator::And;
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_compute::budget;
 use firstlight_model::BlockId;
@@ -21,16 +22,19 @@ use firstlight_storage::tables::{Format, ScanBatch, ScanColumn, Selection, Table
 
 use super::empty_blocks::EmptyBlocks;
 use super::key_filter::KeyFilter;
+use super::members::table_to_read;
 use super::scan_condition::{Condition, on_dates};
 use crate::error::Result;
 use crate::operators::{BoundsProof, Operator, RowBatch, ScanPath, Sink, is_comparison};
+use crate::semantics::chains::joined;
 
 pub(crate) struct ScanFilter {
     /// The filter with all its conditions, which is correct for any block.
     pub full: BlockFilter,
     /// For each of `full`'s comparisons, how to tell from a block's statistics that every row meets it.
     proofs: Vec<Option<BoundsProof>>,
-    table: Arc<Table>,
+    /// The table, without the members of its structs that no operator reads.
+    pub table: Arc<Table>,
     /// The table's column behind each of the scan's.
     table_columns: Vec<usize>,
     empty_blocks: EmptyBlocks,
@@ -64,7 +68,8 @@ impl ScanFilter {
         let conditions = Vec::from_iter(conditions_of(path).into_iter().map(|it| on_dates(it, &path.schema)));
         let (comparisons, rest): (Vec<&Expr>, Vec<&Expr>) = conditions.iter().partition(|it| is_comparison(it));
         let compile = |condition: &&Expr| Condition::compile(condition, &path.schema);
-        let rest = conjunction(rest.into_iter().cloned()).map(|condition| compile(&&condition)).transpose()?;
+        let rest =
+            joined(rest.into_iter().cloned().collect(), And).map(|condition| compile(&&condition)).transpose()?;
         let mut live_for_rest = live.to_vec();
         rest.iter().for_each(|condition| condition.expression.mark_inputs(&mut live_for_rest));
         let full = BlockFilter {
@@ -79,7 +84,7 @@ impl ScanFilter {
         Ok(ScanFilter {
             full: full.with_columns_from(&path.columns),
             proofs: comparisons.iter().map(|condition| BoundsProof::of(path, condition)).collect(),
-            table: path.table.clone(),
+            table: table_to_read(path),
             table_columns: path.columns.clone(),
             empty_blocks: EmptyBlocks::default(),
         })

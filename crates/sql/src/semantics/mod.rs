@@ -3,6 +3,7 @@
 //! Both [`language`](crate::language) and [`operators`](crate::operators) build on this, and it imports neither.
 
 mod aggregates;
+pub(crate) mod chains;
 mod config;
 mod fallible;
 pub(crate) mod floats;

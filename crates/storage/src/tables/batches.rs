@@ -104,13 +104,14 @@ impl BlockBatches {
         let (mut wanted, mut fills) = (Vec::new(), Vec::new());
         let cache = table.caches.decoded.as_ref().map(|decoded| (decoded, table.block_name(id)));
         for (place, &column) in columns.iter().enumerate() {
-            let (field, mut whole) = (&index.schema.fields()[column], None);
+            let (field, mut whole) = (table.field_to_decode(column), None);
             // A table that starts below a partition folder may have cached the file's own column of the same name.
             if let Some((decoded, name)) = cache.filter(|_| !is_in_folder(field)) {
                 let key = (name, table.caches.column_digests[column]);
+                let data_type = index.schema.field(column).data_type();
                 let found = match table.caches.is_read_once {
-                    true => decoded.peek(key, field.data_type()),
-                    false => decoded.look_up(key, kind, field.data_type()),
+                    true => decoded.peek(key, data_type),
+                    false => decoded.look_up(key, kind, data_type),
                 };
                 let is_for_disk =
                     table.caches.disk.is_some() && !table.caches.is_read_once && decoded.packs_on_first_read(kind);
@@ -155,13 +156,16 @@ impl BlockBatches {
                 fills.retain(|fill| {
                     takes_wide && fill.is_admitted || is_narrow(&wanted[fill.place].0, wanted[fill.place].1.as_ref())
                 });
-                parquet::open(&file, block, &lacking(&wanted), batch_rows)?
+                let undecoded = columns.iter().zip(&wanted).filter(|(_, (_, whole))| whole.is_none());
+                let fields = Vec::from_iter(undecoded.map(|(&column, _)| index.schema.fields()[column].clone()));
+                parquet::open(&file, block, [&fields, &lacking(&wanted)], batch_rows)?
             }
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
             Format::Lines => text::lines::open(&file, block)?,
         };
         let has_small_batches = batch_rows < DICTIONARY_BATCH_ROWS.min(block.weight as usize);
-        let with_source = |(field, whole): (FieldRef, Option<ScanColumn>)| {
+        let with_source = |((_, whole), &column): ((FieldRef, Option<ScanColumn>), &usize)| {
+            let field = index.schema.fields()[column].clone();
             let source = match (whole, decoder.position(field.name()).filter(|_| !is_in_folder(&field))) {
                 (Some(whole), _) if form == Form::Dictionary && !has_small_batches => {
                     ColumnSource::Whole(match whole {
@@ -182,7 +186,7 @@ impl BlockBatches {
             };
             Ok((field, source))
         };
-        let columns = wanted.into_iter().map(with_source).collect::<Result<_, Failure>>()?;
+        let columns = wanted.into_iter().zip(columns).map(with_source).collect::<Result<_, Failure>>()?;
         let cache_fills = table.caches.decoded.clone().map(|decoded| (decoded, fills));
         let is_declared = layout.definition.schema.is_some();
         Ok(BlockBatches {

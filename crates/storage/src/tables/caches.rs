@@ -5,7 +5,7 @@
 //!
 //! | Cache | Key |
 //! | --- | --- |
-//! | Decoded columns | the block's name; the column's name and type; the table's reading options |
+//! | Decoded columns | the block's name; the column's name and type; the table's reading options; which of its members are read |
 //! | A sample's masks and key bytes | the block's name; the sample's design; which rows are extreme, or gone |
 //! | Footers (`parquet/footer.rs`) | the file's identity |
 //! | Fetched bytes (`objects/version.rs`) | the file's identity; the range of bytes |
@@ -13,6 +13,7 @@
 use std::hash::Hash;
 use std::sync::Arc;
 
+use arrow::datatypes::Fields;
 use firstlight_model::BlockId;
 use firstlight_model::api::TableDefinition;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -33,6 +34,8 @@ pub(super) struct Caches {
     pub column_digests: Arc<[u128]>,
     /// See [`Table::for_one_pass`].
     pub is_read_once: bool,
+    /// See [`Table::needing_only`], which also changes the digests of the columns that it narrows.
+    pub fields_to_decode: Option<Fields>,
     pub disk: Option<Arc<DiskCache>>,
 }
 

@@ -42,7 +42,7 @@ impl Table {
         if format == Format::Parquet && columns.is_empty() {
             return Some(Box::pin(std::future::ready(file.map(drop))));
         }
-        let fields: Vec<FieldRef> = columns.iter().map(|&column| self.schema().fields()[column].clone()).collect();
+        let fields: Vec<FieldRef> = columns.iter().map(|&column| self.field_to_decode(column).clone()).collect();
         let work = async move {
             let file = file?;
             let Some(remote) = file.remote() else { return Ok(0) };

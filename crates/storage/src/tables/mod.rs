@@ -31,6 +31,7 @@ mod inspection;
 mod join;
 mod listing;
 mod logged;
+mod members;
 mod names;
 mod packed;
 mod parquet;
@@ -66,6 +67,7 @@ pub use self::fetching::Fetch;
 pub use self::file_list::FileList;
 pub use self::globs::root_of;
 pub use self::index::{IndexRoot, Part, PartId};
+pub use self::members::MemberPath;
 pub use self::names::Format;
 pub use self::packed::{
     PackedColumn, Selection, as_decimals, count_marks, dictionary_of, expand, gather_bits, packed_bits,

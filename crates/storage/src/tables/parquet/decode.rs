@@ -9,6 +9,7 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::errors::ParquetError;
 
+use super::leaves::leaves_of;
 use super::{as_text, dictionary, footer, guarded};
 use crate::tables::column_names::{find_field, same_name};
 use crate::tables::decoder::Decoder;
@@ -46,11 +47,11 @@ pub fn read_dictionary(file: &OpenFile, block: Block, field: &Field) -> Result<O
     })
 }
 
-/// Starts to decode those of `fields` that the file holds.
+/// Starts to decode those of `fields` that the file holds. Of their members, it may leave out those that `needed` lacks.
 pub fn open(
     file: &OpenFile,
     block: Block,
-    fields: &[FieldRef],
+    [fields, needed]: [&[FieldRef]; 2],
     batch_rows: usize,
 ) -> Result<Box<dyn Decoder>, Failure> {
     let mut decoder = ParquetDecoder {
@@ -85,7 +86,7 @@ pub fn open(
             }
         }
         if !roots.is_empty() {
-            decoder.reader = Some(guarded(file, || reader(file, footer, block, roots, batch_rows))?);
+            decoder.reader = Some(guarded(file, || reader(file, footer, block, needed, batch_rows))?);
         }
     }
     Ok(Box::new(decoder))
@@ -103,7 +104,7 @@ fn reader(
     file: &OpenFile,
     footer: ArrowReaderMetadata,
     block: Block,
-    roots: Vec<usize>,
+    fields: &[FieldRef],
     batch_rows: usize,
 ) -> Result<ParquetRecordBatchReader, ParquetError> {
     let (group, rows_before) = footer::group_of(footer.metadata(), block)?;
@@ -111,7 +112,7 @@ fn reader(
     // The page index lets the reader seek to part of a row group.
     let footer = if is_whole_group { footer } else { footer::for_decoding(file, true)? };
 
-    let projection = ProjectionMask::roots(footer.parquet_schema(), roots);
+    let projection = ProjectionMask::leaves(footer.parquet_schema(), leaves_of(&footer, fields));
     let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), footer)
         .with_row_groups(vec![group])
         .with_projection(projection)

@@ -8,6 +8,7 @@ mod decode;
 mod dictionary;
 mod footer;
 mod inspect;
+mod leaves;
 mod mixed_zones;
 mod nans;
 mod nesting;

@@ -8,6 +8,7 @@ use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::errors::ParquetError;
 use parquet::file::page_index::offset_index::PageLocation;
 
+use super::leaves::leaves_of;
 use super::{footer, guarded};
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
@@ -62,9 +63,9 @@ fn ranges_in(
         let (group, first_row) = footer::group_of(footer.metadata(), block)?;
         let first_row = first_row as u64;
         let (page_index, mut ranges) = (footer.metadata().page_index_for_row_group(group), Vec::new());
-        let roots = footer::roots_of(footer, fields);
+        let leaves = leaves_of(footer, fields);
         for (leaf, column) in footer.metadata().row_group(group).columns().iter().enumerate() {
-            if !roots.contains(&footer.parquet_schema().get_column_root_idx(leaf)) {
+            if !leaves.contains(&leaf) {
                 continue;
             }
             let (start, length) = column.byte_range();

@@ -17,6 +17,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::leaves::leaves_of;
 use super::{footer, guarded};
 use crate::tables::column_names::find_field;
 use crate::tables::files::OpenFile;
@@ -41,7 +42,9 @@ pub fn batch_rows_max(
     guarded(file, || {
         let footer = footer::for_decoding(file, false)?;
         let group = footer.metadata().row_group(footer::group_of(footer.metadata(), block)?.0);
-        let [wanted, uncached] = [fields, uncached].map(|it| HashSet::<_>::from_iter(footer::roots_of(&footer, it)));
+        // Members that are not read are filled with NULLs, so they count too.
+        let (wanted, uncached) =
+            (HashSet::<_>::from_iter(footer::roots_of(&footer, fields)), leaves_of(&footer, uncached));
         let (mut stated_bytes, mut hidden_bytes_max) = (0_u64, 0);
         for (leaf, chunk) in group.columns().iter().enumerate() {
             let root = footer.parquet_schema().get_column_root_idx(leaf);
@@ -52,7 +55,7 @@ pub fn batch_rows_max(
             let values = chunk.num_values().max(0) as u64;
             let chunk_bytes = footer::decoded_bytes(chunk).max(values.saturating_mul(fixed_bytes(chunk)));
             stated_bytes = stated_bytes.saturating_add(chunk_bytes);
-            if uncached.contains(&root) {
+            if uncached.contains(&leaf) {
                 hidden_bytes_max = hidden_bytes_max.max(values.saturating_mul(hidden_length(file, chunk)?));
             }
         }
