@@ -55,6 +55,30 @@ def test_values_after_in(cluster, load, tmp_path):
         assert_agrees(cluster, oracle, f"SELECT id FROM t WHERE {test}")
 
 
+def test_long_lists_of_pairs(cluster, load, tmp_path):
+    rows = "SELECT if(i % 97 = 0, NULL, i) AS id, if(i % 89 = 0, NULL, 'D' || i % 50) AS depot FROM range(1000) t(i)"
+    oracle = load(written(tmp_path, t=rows))
+    pairs = [(n, f"'D{n % 70}'") for n in range(1000)]
+    listed = ", ".join(f"({id}, {depot})" for id, depot in pairs)
+    # DuckDB compares rows with NULLs as structs, so it is given the standard's meaning.
+    matches = f"(SELECT list(t.id = p.id AND t.depot = p.depot) FROM (VALUES {listed}) p(id, depot))"
+    for test, meaning in [("IN", "list_contains({}, true)"), ("NOT IN", "len(list_filter({}, x -> NOT x)) = 1000")]:
+        found = final(cluster.api.run(f"SELECT id, depot FROM t WHERE (id, depot) {test} ({listed})"))["rows"]
+        assert oracle.compute(f"SELECT id, depot FROM t WHERE {meaning.format(matches)}").difference(found) is None
+
+
+def test_sums_of_a_column_plus_constants(cluster, load, tmp_path):
+    rows = """SELECT i % 7 AS k, if(i % 7 = 0 OR i % 11 = 0, NULL, i % 2000 - 300)::SMALLINT AS x, (i % 90)::INT AS y
+        FROM range(50000) t(i)"""
+    oracle = load(written(tmp_path, t=rows))
+    sums = ", ".join(f"sum(x + {n}) AS a{n}, sum({n} + y) AS b{n}, sum(x - {n}) AS c{n}" for n in range(1, 6))
+    others = "sum(x) AS x, count(x) AS n, sum(DISTINCT x + 1) AS d, sum(x + 1) FILTER (y > 9) AS f"
+    for rest in ["", "WHERE k > 9", "WHERE y < 70 GROUP BY k", "GROUP BY k HAVING a1 > 0", "GROUP BY ROLLUP (k)"]:
+        assert_agrees(cluster, oracle, f"SELECT {sums}, {others} FROM t {rest}")
+    near_the_limit = ", ".join(f"sum(x + {n}::SMALLINT) AS a{n}" for n in (1, 2, 3, 4, 32000))
+    assert "overflow" in cluster.fail("sql", f"SELECT {near_the_limit} FROM t").lower()
+
+
 def test_lists_are_unnested_within_a_small_nodes_memory(firstlight, tmp_path):
     tables = written(tmp_path, trips="SELECT i AS id, range(i % 5, 10 + i % 5) AS speeds FROM range(2000000) t(i)")
     with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory="1GiB") as cluster:

@@ -85,6 +85,7 @@ mod rules;
 mod selects;
 mod set_operations;
 mod shadowing;
+mod shifted_sums;
 mod snippets;
 mod subquery_names;
 mod syntax;

@@ -23,7 +23,7 @@ use super::{
     aggregates, arithmetic, backslashes, checks, compared_text, continued, conversion, correlation, count_distinct,
     edge_values, far_times, float_extremes, folding, frames, group_by_all, hashes, json_casts, list_edits,
     literal_arguments, lone_subquery, long_decimals, offsets, ordered_aggregates, ordering, parsed_times, peer_order,
-    plan_limits, query_zone, set_operations, ties, times, timestamp_text,
+    plan_limits, query_zone, set_operations, shifted_sums, ties, times, timestamp_text,
 };
 use crate::semantics::{CONFIG, floats};
 
@@ -112,6 +112,7 @@ const RULES: &[(SqlEdition, Rule)] = &[
     (First, |plan, _| floats::guard_all(plan)),
     (First, |plan, _| Ok(lone_subquery::into_input(plan)?.data)),
     (First, |plan, _| Ok(plan.transform_up(count_distinct::split_in_two)?.data)),
+    (Third, |plan, _| Ok(plan.transform_up(shifted_sums::share_terms)?.data)),
 ];
 
 /// Runs all the rules of the query's edition.
