@@ -35,8 +35,6 @@ pub(crate) struct Peers {
     budget: MoveBudget,
     started: Time,
     last_tick: Time,
-    /// On a large cluster: when the assignment that was confirmed last had been sent, and when its confirmation came.
-    last_confirmed: (Time, Time),
 }
 
 #[derive(Default)]
@@ -81,8 +79,8 @@ impl Peers {
         for (node, reason) in suspects.chain(predecessors.iter().copied()) {
             peers.entry(node).or_default().absence = Some(reason);
         }
-        let (leaving, budget, last_confirmed) = Default::default();
-        let mut peers = Peers { me, health, peers, leaving, budget, started: now, last_tick: now, last_confirmed };
+        let (leaving, budget) = Default::default();
+        let mut peers = Peers { me, health, peers, leaving, budget, started: now, last_tick: now };
         peers.on_members(members);
         peers
     }
@@ -141,7 +139,7 @@ impl Peers {
         let shared = self.health.liveness(node);
         let timeouts = self.health.timeouts();
         let has_waited = |timeout: Duration| {
-            let waited = peer.unconfirmed.map_or(Duration::ZERO, |(_, since)| self.waited_for_confirmation(now, since));
+            let waited = peer.unconfirmed.map_or(Duration::ZERO, |(_, since)| now - since);
             // The first test only saves computing the allowance.
             waited > timeout && waited > timeout * self.health.allowance(node).max(self.health.stretch(node))
         };
@@ -209,13 +207,9 @@ impl Peers {
     }
 
     pub(crate) fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
-        let is_large = is_large_cluster(self.peers.len());
         let peer = self.peers.entry(from).or_default();
         peer.is_enlisted = true;
-        let confirmed = peer.unconfirmed.take_if(|(revision, _)| *revision <= report.revision);
-        if let Some((_, sent)) = confirmed.filter(|_| is_large) {
-            self.last_confirmed = (sent, now);
-        }
+        peer.unconfirmed.take_if(|(revision, _)| *revision <= report.revision);
         // A node that has been sent nothing yet has confirmed nothing: it may be reporting by an assignment of its own.
         if peer.unconfirmed.is_none() && peer.last_sent.0 > 0 {
             peer.absence = None;
@@ -301,10 +295,7 @@ impl Peers {
     pub(crate) fn due_for_assignment(&self, now: Time, revision: u64) -> Vec<NodeId> {
         let is_due = |&(&node, peer): &(&NodeId, &Peer)| {
             let is_confirmed = peer.report.as_ref().is_some_and(|report| report.revision >= revision);
-            let is_unsent = || {
-                peer.last_sent.0 < revision
-                    || self.waited_for_confirmation(now, peer.last_sent.1) > self.time_to_confirm(node)
-            };
+            let is_unsent = || peer.last_sent.0 < revision || now - peer.last_sent.1 > self.time_to_confirm(node);
             peer.is_enlisted && !is_confirmed && is_unsent() && (peer.is_member || !self.is_dead(now, node, peer))
         };
         self.peers.iter().filter(is_due).map(|(&node, _)| node).collect()
@@ -314,15 +305,8 @@ impl Peers {
     pub(crate) fn is_confirmation_late(&self, now: Time, node: NodeId) -> bool {
         self.peers.get(&node).is_none_or(|peer| {
             peer.report.as_ref().is_none_or(|report| report.revision < peer.last_sent.0)
-                && self.waited_for_confirmation(now, peer.last_sent.1) > self.time_to_confirm(node)
+                && now - peer.last_sent.1 > self.time_to_confirm(node)
         })
-    }
-
-    /// How long an assignment that was `sent` then has gone unconfirmed. Hundreds of confirmations queue at this node, so the wait
-    /// starts again while those of assignments as old are still coming, as TCP's timer does on an acknowledgement.
-    fn waited_for_confirmation(&self, now: Time, sent: Time) -> Duration {
-        let (other_sent, confirmed) = self.last_confirmed;
-        now.saturating_sub(if other_sent <= sent { confirmed.max(sent) } else { sent })
     }
 
     fn time_to_confirm(&self, node: NodeId) -> Duration {
@@ -464,21 +448,6 @@ impl Peer {
 mod tests {
     use super::*;
     use crate::coordinator::fixtures::node;
-
-    #[test]
-    fn a_node_is_not_blamed_while_its_confirmation_may_be_queued_behind_the_others() {
-        let (members, seconds) =
-            (Vec::from_iter((0..40).map(node)), |seconds: u32| Duration::from_secs(seconds.into()));
-        let mut peers = Peers::new(Time::ZERO, node(0), &members, Default::default(), std::iter::empty(), &[]);
-        peers.enlist(|_| true);
-        members.iter().for_each(|&member| peers.on_assigned(Time::ZERO, member, 1, true));
-        for seat in 0..39 {
-            let now = seconds(seat) / 4;
-            peers.on_report(now, node(seat), Report { number: 1, revision: 1, ..Report::default() });
-            assert_eq!((peers.trusted(now).len(), peers.due_for_assignment(now, 1)), (40, Vec::new()));
-        }
-        assert_eq!((peers.trusted(seconds(12)).len(), peers.due_for_assignment(seconds(12), 1)), (39, vec![node(39)]));
-    }
 
     #[test]
     fn a_drained_node_is_not_trusted_between_withdrawing_its_lease_and_exiting() {
