@@ -55,7 +55,8 @@ took the longest gap in 12 seeds of `load 16 1` from 11.3 s to 9.8. Asking those
 | Now | 32; 9.7 | 0.54 | **17.5; 27.0** | 4% | **588** |
 | With 0.5 s of work | 32; 5.6 | 0.47 | 23.1; 16.3 | 35% | 76 |
 
-It is not only the slowest nodes. With those 2.8 times slower, 0.5 s of work gave a median of 4.2 s against 11.1 before, but a p99 of 0.76 s against 0.35, and a gap of 21 s against 4.8.
+With those nodes only 2.8 times slower, the chosen 1 s gave 44 exact answers against 21 before, with a median of 4.9 s against 11.1, a p99 of 0.44 s against 0.35, and a
+longest gap of 8.7 s against 7.7. But 0.5 s of work then had a gap of 23 s, so the slowest nodes are not the whole cause.
 We infer, without having traced it, that a node which coordinates several wide jobs falls behind with their messages. The model has no `stretch`, and finds no node starved, so it lacks the real remedies.
 Restarting the wait for a confirmation while others keep coming did not help (483 verdicts).
 
