@@ -29,13 +29,15 @@ Also, an estimate that was not yet usable had a cut after every round, whatever 
 | `transit`, one thread (longest gap) | 15.3 (7.0 s) | 11.4 (4.0 s) | 9.1 to 13.2 |
 | Distinct shipments by depot, one thread (longest gap) | 10.2 (5.6 s) | 4.7 (4.0 s) | 4.1 to 7.6 |
 | A self-join, four nodes | 17.0 | 12.1 | 8.4 to 10.4 |
+| `lag`, four nodes (longest gap) | 34.5 (4.6 s) | 26.6 (6.8 s) | 21.3 |
+| Top shipments, four nodes (longest gap) | 19.0 (3.6 s) | 20.6 (5.0 s) | 4.1 to 5.6 |
 
 The distinct count gains because its forecast is now right ([861](861-three-cliffs-of-the-planner.md)): it has over 4 million groups, and so no longer narrows.
 
 ## What stands in the way
 
 - **The last cut now holds the whole merge**, and nothing is published during it. That is 4 s for 60 million rows on a thread, so it passes 10 s at about
-  150 million. Only answers from finished ranges of hashes would mend that.
+  150 million, and far sooner for a window, whose longest gap has grown. Only answers from finished ranges of hashes would mend that.
 - Receipts, heavy hitters, a join between the two aggregates, and an outer group with no whole key in some partition still take the former paths.
 - A top-k by id changes at every cut. Its passes spend most of their time on the sampled keys' observations.
 - The profile of a blocking `transit` is flat: 22% is the kernel clearing new pages, 8% decoding Parquet, 6% merging extremes, and 8% encoding slices.
@@ -44,6 +46,6 @@ The distinct count gains because its forecast is now right ([861](861-three-clif
 ## The step that did not yield
 
 A probe logged each stretch of over 0.1 s between two yield points, under `test_a_large_distinct_count_gives_up_its_thread`. All were at the end of a chunk, and
-took about 0.2 s. The first guess was the page's digest and its copying into a run. With those in steps the stretch remained: it was the
-concatenation of the merged pieces, which faults in the memory of twelve million groups. That now yields after each piece. No single stretch came near
+took about 0.2 s. The first guess was the page's digest and its copying into a run. With those in steps the stretch remained: it lay about the
+concatenation of the merged pieces, which faults in the memory of twelve million groups. That now yields after each piece, though the probe was not run again. No single stretch came near
 the test's limit of 1 s, so a failure takes several, or a stall of the disk as well.
