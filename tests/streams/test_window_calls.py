@@ -34,6 +34,18 @@ def first_rows(cluster, sql: str) -> list[dict]:
 
 
 @pytest.mark.parametrize(
+    "call",
+    [
+        "TABLE(TUMBLE(TABLE s, DESCRIPTOR(ts), INTERVAL '1' SECOND))",
+        "table ( tumble(s, ts, INTERVAL '1 second') ) AS s",
+        """HOP(TABLE "s", DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' SECOND)""",
+    ],
+)
+def test_the_standard_spelling_of_a_call_is_read(loaded, call):
+    assert first_rows(loaded, f"SELECT (s.code), count(*) AS n FROM {call} GROUP BY ALL") == [{"code": "y", "n": 1}]
+
+
+@pytest.mark.parametrize(
     "unused",
     [
         pytest.param("watched", id="control"),

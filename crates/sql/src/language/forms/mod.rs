@@ -23,6 +23,7 @@ mod pivot_statements;
 pub(super) mod pivots;
 pub(super) mod table_functions;
 mod templates;
+mod window_calls;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -54,6 +55,7 @@ const RULES: &[Rule] = &[
     Rule::Tokens(filter::add_where),
     Rule::Tokens(in_values::into_subquery),
     Rule::Tokens(asof::add_match_condition),
+    Rule::Tokens(window_calls::without_table_keywords),
     Rule::Query(fetch::into_limit),
     Rule::Query(distinct_on::mark),
     Rule::Joins(asof::mark),
