@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::table::Manifest;
 use super::{ChunkRows, LEASE, ReaderBackoff, Replay, Stream, decode, heads_prefix};
 use crate::meta::SharedRead;
 use crate::meta::Snapshot;
@@ -51,6 +52,8 @@ pub(super) struct PartitionView {
     fresh_until: Mutex<Option<Instant>>,
     is_polled: AtomicBool,
     head_read: SharedRead<()>,
+    /// The latest read of the partition's manifest, which all the queries that are behind share.
+    pub(super) manifest_read: SharedRead<Option<Arc<Manifest>>>,
     /// The log reader for queries that map the partition on this node while another sequences it.
     pub(super) replay: Mutex<Replay>,
     pub(super) replay_backoff: ReaderBackoff,
@@ -70,6 +73,7 @@ impl Default for PartitionView {
             fresh_until: Mutex::default(),
             is_polled: AtomicBool::new(false),
             head_read: SharedRead::default(),
+            manifest_read: SharedRead::default(),
             replay: Mutex::default(),
             replay_backoff: ReaderBackoff::default(),
         }

@@ -43,11 +43,12 @@ impl Stream {
             return Ok(Remains::Unknown);
         }
         let columns = Vec::from_iter(0..self.declared.fields().len());
-        let tabled = match self.read_from_table(partition, from.counts.rows()..to.counts.rows(), &columns) {
-            Ok(None) | Err(Failure::Permanent(_)) => return Ok(Remains::Unknown),
-            Ok(Some(tabled)) => tabled,
-            Err(failure) => return Err(failure),
-        };
+        let tabled =
+            match self.read_from_table(partition, from.counts.rows()..to.counts.rows(), &columns, Duration::ZERO) {
+                Ok(None) | Err(Failure::Permanent(_)) => return Ok(Remains::Unknown),
+                Ok(Some(tabled)) => tabled,
+                Err(failure) => return Err(failure),
+            };
         Ok(match is_subsequence(&self.declared, &rows.project(self, &columns)?, &tabled) {
             Ok(true) => Remains::Remnant,
             Ok(false) => different,

@@ -20,6 +20,9 @@ use crate::objects;
 const READER_TIMEOUT: Duration = Duration::from_secs(2);
 const READER_DOUBLINGS_MAX: u32 = 6;
 
+/// Queries share a read of a manifest for this long. Both the files that it lists and the log after them last far longer.
+const MANIFEST_AGE_MAX: Duration = Duration::from_millis(500);
+
 /// An open log reader and its offset, reused from one chunk to the next.
 #[derive(Default)]
 pub struct Replay(Option<(Box<dyn Reader>, u64)>);
@@ -58,14 +61,14 @@ impl Stream {
         if let Some(held) = self.held_rows(partition, decision) {
             return held.project(self, columns);
         }
-        if let Some(batches) = self.read_from_table(partition, rows.clone(), columns)? {
+        if let Some(batches) = self.read_from_table(partition, rows.clone(), columns, MANIFEST_AGE_MAX)? {
             return Ok(batches);
         }
         let replayed = self.rows(partition, decision, &mut self.state_of(partition).view.replay.lock());
         match replayed {
             Ok(replayed) => replayed.project(self, columns),
             // The chunk may have just reached the table, and been trimmed from the log.
-            Err(failure) => self.read_from_table(partition, rows, columns)?.ok_or(failure),
+            Err(failure) => self.read_from_table(partition, rows, columns, Duration::ZERO)?.ok_or(failure),
         }
     }
 

@@ -254,21 +254,25 @@ impl Stream {
         Ok(surviving)
     }
 
-    /// Reads `rows` of a partition, counted from its first row. `None` if the table does not have them all yet.
+    /// Reads `rows` of a partition, counted from its first row. `None` if the table did not have them all yet, by a
+    /// manifest that is at most `age_max` old.
     pub(super) fn read_from_table(
         &self,
         partition: u32,
         rows: Range<u64>,
         columns: &[usize],
+        age_max: Duration,
     ) -> Result<Option<Vec<RecordBatch>>, Failure> {
         let Stores { meta, runtime, cache, .. } = &*self.stores;
-        let Some(stored) = crate::objects::wait_on(runtime, meta.get(&self.manifest_key(partition)))? else {
+        let read = async {
+            let stored = meta.get(&self.manifest_key(partition)).await?;
+            stored.map(|stored| Ok(Arc::new(Manifest::decode(&stored.value)?.0))).transpose()
+        };
+        let manifest =
+            crate::objects::wait_on(runtime, self.state_of(partition).view.manifest_read.get(age_max, read))?;
+        let Some(manifest) = manifest.filter(|manifest| manifest.position.counts.rows() >= rows.end) else {
             return Ok(None);
         };
-        let (manifest, _) = Manifest::decode(&stored.value)?;
-        if manifest.position.counts.rows() < rows.end {
-            return Ok(None);
-        }
         let mut found = Vec::new();
         let is_before_break = rows.start < manifest.unbroken_from;
         for (part, rows) in
