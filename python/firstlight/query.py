@@ -82,7 +82,7 @@ class Query:
     def windows(self) -> Iterator[Window]:
         """Every window of a continuous job, once and in order, until it is cancelled. Leaving does not cancel it."""
         if not self.is_continuous:
-            raise FirstlightError("only a query on TUMBLE or HOP of a stream has windows")
+            raise FirstlightError("only a continuous query, as on TUMBLE or with EMIT FINAL, has windows")
         return (answer for answer in self if isinstance(answer, Window))
 
     def wait(self) -> Answer:

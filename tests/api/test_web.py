@@ -299,6 +299,16 @@ def test_a_window_that_could_not_be_computed_shows_its_error(tab, cluster):
     cluster.run("stream", "drop", "failed_in_a_browser")
 
 
+def test_the_rows_of_emit_final_are_shown(tab, cluster):
+    streams.create(cluster, "final_in_a_browser", lateness="1s", partitions=1)
+    earlier = "count(*) OVER (PARTITION BY id ORDER BY scan_time RANGE INTERVAL '1 minute' PRECEDING)"
+    tab.run(f"SELECT depot, {earlier} AS n FROM final_in_a_browser EMIT FINAL")
+    tab.wait_for("No windows yet")
+    streams.post(cluster.api, "final_in_a_browser", [streams.scan(1, time.time() + 2)])
+    expect(tab.row(0)).to_have_text(["D1", "1"])
+    cluster.run("stream", "drop", "final_in_a_browser")
+
+
 def test_windows_are_shown_with_the_warnings_of_a_joined_table(tab, cluster, tmp_path):
     (tmp_path / "limits.csv").write_text("depot,most\nD1,9\nD1,10\nD1,about 8\n")
     cluster.add_table("limits_as_text", tmp_path / "limits.csv")

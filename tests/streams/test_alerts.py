@@ -163,7 +163,7 @@ def test_an_offset_can_be_the_last_argument(loaded):
     [
         ("SESSION(s, ts, INTERVAL '1 minute')", "session windows"),
         ("s GROUP BY session(ts, INTERVAL '1 minute')", "session windows"),
-        ("CUMULATE(s, ts, INTERVAL '1 minute', INTERVAL '1 hour')", "running sum"),
+        ("CUMULATE(s, ts, INTERVAL '7 minutes', INTERVAL '1 hour')", "a multiple of the step"),
         (f"{SECONDS} JOIN TUMBLE(days, ts, INTERVAL '1 second') USING (id)", "two streams"),
         (f"{SECONDS} JOIN days USING (id)", "two streams"),
         (f"{SECONDS} AS a JOIN {SECONDS} AS b USING (id)", "joined to itself"),

@@ -82,6 +82,18 @@ def test_python_sends_only_the_windows_in_which_an_alert_fires(loaded, webhook):
         assert "pager" not in db.sinks()
 
 
+def test_python_and_a_sink_get_the_rows_of_emit_final(loaded, webhook):
+    crowded = "count(*) OVER (PARTITION BY id ORDER BY ts RANGE INTERVAL '1 second' PRECEDING)"
+    with firstlight.connect(loaded.folder) as db:
+        query = db.sql(f"SELECT {crowded} AS n FROM s QUALIFY n IN (1, 4) EMIT FINAL", since="start")
+        db.allow_destination(webhook=f"{webhook.url}/final")
+        db.create_sink("final", query.job, webhook=f"{webhook.url}/final")
+        assert next(query.windows()).rows == [{"n": 1}]
+        wait_until(lambda: db.sinks()["final"].delivered == 2, "the sink has sent both steps")
+        assert [it["rows"] for it in webhook.taken("/final")] == [[{"n": 1}], [{"n": 4}] * 3]
+        db.drop_sink("final")
+
+
 def test_only_an_allowed_url_is_ever_asked(loaded, webhook):
     ana, allowed = as_user(loaded, "ana"), f"{webhook.url}/team/"
     assert refusal(ana, "a", f"{allowed}a") == 403

@@ -29,7 +29,7 @@ const dialect = SQLDialect.define({
   keywords:
     "select distinct from where group by having order limit offset as on using join left right full inner outer cross " +
     "union all except intersect with case when then else end and or not in is like ilike between exists asc desc nulls " +
-    "over partition filter cast interval tumble hop true false null",
+    "over partition filter cast interval tumble hop cumulate session emit final true false null",
   builtin:
     "count sum avg min max median stddev variance approx_distinct date_trunc date_part extract round coalesce rank row_number",
   types: "bigint integer double decimal varchar boolean date timestamp",

@@ -2,7 +2,8 @@
 //!
 //! Invariant: window `w` is `[offset + w * slide, offset + w * slide + size)`, counted from 1970 on the clock of UTC or of
 //! a time zone, on every node and in every job. State is kept by *pane*, the longest stretch of time that no window's
-//! edge divides, so a record is mapped once however many windows hold it.
+//! edge divides, so a record is mapped once however many windows hold it. Cumulating windows end at each multiple of the
+//! slide, and start at the multiple of the size before that.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -29,6 +30,8 @@ const SLIDE_MICROS_MIN: i64 = 100_000;
 /// When clocks are put back, one window takes in the hour that is repeated. That would swamp a shorter one.
 const LOCAL_PANE_MICROS_MIN: i64 = 3_600_000_000;
 
+const CLOCK_CHANGE_MICROS_MAX: i64 = 86_400_000_000;
+
 /// Closing a window merges this many panes at most.
 const PANES_MAX: i64 = 10_000;
 
@@ -38,7 +41,7 @@ pub struct Windowing {
     slide: i64,
     size: i64,
     pane: i64,
-    /// The start of window zero, which is below the slide.
+    /// The start of window zero, which is below the slide, or the size of cumulating windows.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     offset: i64,
     /// The clock that the other fields are on, unless it is UTC's.
@@ -47,6 +50,12 @@ pub struct Windowing {
     /// Whether a window with no records is published too.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub keeps_empty: bool,
+    /// Whether each window starts where the last did, until one has the full size.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    cumulates: bool,
+    /// How many panes before and after its own a window's rows depend on.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    margins: (i64, i64),
 }
 
 impl Windowing {
@@ -66,7 +75,42 @@ impl Windowing {
         if size / pane > PANES_MAX {
             return Err(format!("Make the size a multiple of the slide, and at most {PANES_MAX} times as long"));
         }
-        Ok(Windowing { slide, size, pane, offset: 0, clock: None, keeps_empty: false })
+        Ok(Windowing {
+            slide,
+            size,
+            pane,
+            offset: 0,
+            clock: None,
+            keeps_empty: false,
+            cumulates: false,
+            margins: (0, 0),
+        })
+    }
+
+    /// Windows that grow by `step` until they have `size`, and then start again.
+    pub fn cumulating(step: i64, size: i64) -> Result<Windowing, String> {
+        let windowing = Windowing::new(step, size)?;
+        if windowing.pane != step {
+            return Err("Make the size a multiple of the step".to_owned());
+        }
+        Ok(Windowing { cumulates: true, ..windowing })
+    }
+
+    /// The same windows, for rows that also depend on the records up to `back` before a window and `ahead` after it.
+    pub fn widened(self, back: i64, ahead: i64) -> Result<Windowing, String> {
+        if self.clock.is_some() && ahead > 0 {
+            return Err("Not supported: a time zone for windows whose rows wait for later records".to_owned());
+        }
+        // Panes are shorter where clocks are put forward.
+        let back = back.saturating_add(if self.clock.is_some() && back > 0 { CLOCK_CHANGE_MICROS_MAX } else { 0 });
+        let panes = |micros: i64| micros.saturating_add(self.pane - 1) / self.pane;
+        if back.saturating_add(ahead) > SIZE_MICROS_MAX || panes(back) + panes(ahead) > PANES_MAX {
+            return Err(format!(
+                "This query looks back and ahead too far: at most a year in all, and {PANES_MAX} of its steps. Give it \
+                 longer windows or steps, as with EMIT FINAL EVERY INTERVAL '1 minute', or shorter bounds"
+            ));
+        }
+        Ok(Windowing { margins: (panes(back), panes(ahead)), ..self })
     }
 
     /// The same windows, starting `offset` later, and cut by the wall clock of `time_zone` if there is one.
@@ -77,12 +121,18 @@ impl Windowing {
                 "With a time zone, the edges of windows must be an hour apart or more; leave it out for shorter ones";
             return Err(why.to_owned());
         }
-        Ok(Windowing { offset: offset.rem_euclid(self.slide), clock, ..self })
+        let period = if self.cumulates { self.size } else { self.slide };
+        Ok(Windowing { offset: offset.rem_euclid(period), clock, ..self })
     }
 
     /// Whether a record can be in several windows.
     pub fn hops(self) -> bool {
         self.slide < self.size
+    }
+
+    /// Whether several windows have one start.
+    pub fn cumulates(self) -> bool {
+        self.cumulates
     }
 
     /// The most windows that one record is in.
@@ -92,16 +142,22 @@ impl Windowing {
 
     /// The times in `window`. There are none if clocks were put forward over the whole of it.
     pub fn bounds(self, window: WindowId) -> Range<i64> {
+        let panes = self.own_panes(window);
+        self.start_of(panes.start)..self.start_of(panes.end)
+    }
+
+    /// The times of the records that `window` depends on. Those are its bounds, unless it has been [widened](Self::widened).
+    pub fn reach(self, window: WindowId) -> Range<i64> {
         let panes = self.panes_of(window);
         self.start_of(panes.start)..self.start_of(panes.end)
     }
 
-    /// The first window that ends after `time`. If that is a watermark, all earlier ones have closed.
+    /// The first window whose reach ends after `time`. If that is a watermark, all earlier ones have closed.
     pub fn first_open_at(self, time: i64) -> WindowId {
         self.windows_of(self.pane_at(time)).start
     }
 
-    /// The first window that starts after `time`.
+    /// The first window whose reach starts after `time`.
     pub fn first_after(self, time: i64) -> WindowId {
         self.windows_of(self.pane_at(time)).end
     }
@@ -123,14 +179,30 @@ impl Windowing {
         self.clock.map_or(reading, |clock| clock.first_reaches(reading))
     }
 
-    /// The panes that make up `window`.
+    /// The panes that `window` depends on.
     pub fn panes_of(self, window: WindowId) -> Range<Pane> {
+        let (own, (before, after)) = (self.own_panes(window), self.margins);
+        own.start.saturating_sub(before)..own.end.saturating_add(after)
+    }
+
+    /// The windows that depend on `pane`.
+    pub fn windows_of(self, pane: Pane) -> Range<WindowId> {
+        let (before, after) = self.margins;
+        self.windows_holding(pane - after).start..self.windows_holding(pane + before).end
+    }
+
+    fn own_panes(self, window: WindowId) -> Range<Pane> {
+        if self.cumulates {
+            return window.saturating_sub(window.rem_euclid(self.size / self.pane))..window.saturating_add(1);
+        }
         let first = window.saturating_mul(self.slide / self.pane);
         first..first.saturating_add(self.size / self.pane)
     }
 
-    /// The windows that `pane` is part of.
-    pub fn windows_of(self, pane: Pane) -> Range<WindowId> {
+    fn windows_holding(self, pane: Pane) -> Range<WindowId> {
+        if self.cumulates {
+            return pane..self.own_panes(pane).start + self.size / self.pane;
+        }
         let last_starting_by = |pane: Pane| pane.div_euclid(self.slide / self.pane);
         last_starting_by(pane - self.size / self.pane) + 1..last_starting_by(pane) + 1
     }
@@ -237,10 +309,10 @@ mod tests {
         for time in times.flat_map(|time| [time - 1, time]) {
             let (pane, near) = (windowing.pane_at(time), windowing.first_after(time));
             for window in near - 40..near + 40 {
-                let holds = windowing.bounds(window).contains(&time);
+                let holds = windowing.reach(window).contains(&time);
                 assert_eq!(windowing.panes_of(window).contains(&pane), holds, "{windowing:?} at {time}");
                 assert_eq!(windowing.windows_of(pane).contains(&window), holds);
-                assert_eq!(window >= windowing.first_open_at(time), windowing.bounds(window).end > time);
+                assert_eq!(window >= windowing.first_open_at(time), windowing.reach(window).end > time);
             }
         }
     }
@@ -255,6 +327,24 @@ mod tests {
         for (slide, size, offset) in [(1, 1, 0), (5, 5, 0), (2, 6, 0), (4, 6, 0), (3, 7, 0), (5, 5, -2), (4, 6, 3)] {
             let windowing = Windowing::new(slide * UNIT, size * UNIT).unwrap().aligned(offset * UNIT, None).unwrap();
             assert_panes_agree_with_bounds(windowing, (-30..30).map(|step| step * UNIT));
+        }
+    }
+
+    #[test]
+    fn that_holds_for_cumulating_and_widened_windows() {
+        const UNIT: i64 = SLIDE_MICROS_MIN;
+        let growing = Windowing::cumulating(2 * UNIT, 8 * UNIT).unwrap().aligned(3 * UNIT, None).unwrap();
+        assert_eq!([3, 4].map(|window| growing.bounds(window)), [3 * UNIT..11 * UNIT, 11 * UNIT..13 * UNIT]);
+        for plain in [growing, Windowing::new(2 * UNIT, 2 * UNIT).unwrap(), Windowing::new(4 * UNIT, 6 * UNIT).unwrap()]
+        {
+            for (back, ahead) in [(0, 0), (5 * UNIT, 0), (1, 4 * UNIT + 1)] {
+                let windowing = plain.widened(back, ahead).unwrap();
+                let (bounds, reach) = (windowing.bounds(7), windowing.reach(7));
+                assert!(
+                    bounds == plain.bounds(7) && reach.start <= bounds.start - back && reach.end >= bounds.end + ahead
+                );
+                assert_panes_agree_with_bounds(windowing, (-30..30).map(|step| step * UNIT));
+            }
         }
     }
 

@@ -38,7 +38,7 @@
 //! | `physical` | The physical plan: maps, any stages, and a final step |
 //! | `execution` | The map, reduce and finish phases, and the stages between them |
 //! | `planning` | From the logical plan to the physical and the stored one |
-//! | `continuous` | Queries over `TUMBLE` and `HOP` |
+//! | `continuous` | Queries over a stream's windows, and with `EMIT FINAL` |
 //! | `receipt` | The blocks of each chunk, for clients that check early answers |
 //! | `bad_records` | The count of the records that were skipped in tables that are read whole |
 //! | `mixed_zones` | The refusal of files whose times a query's zone would move |
@@ -75,11 +75,11 @@ use firstlight_model::{Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
 pub use self::bad_records::skipped_in_whole_tables;
-pub use self::continuous::{JoinedRows, table_of_a_window};
+pub use self::continuous::JoinedRows;
 use self::execution::program;
 pub use self::language::{
-    Description, KEY_COLUMN, SYSTEM_JOBS, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, check_inlining, costly_calls,
-    may_read_the_clock, round_casts_to_integers, type_limiter, walk, with_views,
+    Description, KEY_COLUMN, SYSTEM_JOBS, Tables, UNDECIDED_TYPE, WINDOWED, WindowCall, add_stream, check_inlining,
+    costly_calls, may_read_the_clock, round_casts_to_integers, type_limiter, walk, with_views,
 };
 use self::language::{Environment, Query, Syntax};
 use self::operators::ScanPath;
@@ -91,8 +91,8 @@ pub use self::statement::{CatalogStatement, InnerQuery, query_within};
 
 /// Lists the tables that a query mentions, each once and in lower case, so that the caller can fetch them.
 ///
-/// For a continuous query this also returns its `TUMBLE` or `HOP` call. The caller then adds [`table_of_a_window`] to
-/// the tables under the name [`WINDOWED`], and records the stream in the plan.
+/// For a continuous query this also returns its call of a window function. The caller then calls [`add_stream`],
+/// and records the stream in the plan.
 pub fn sources(sql: &str) -> Result<(Vec<String>, Option<WindowCall>)> {
     // Only the node may follow a query with views, which it does after this.
     let syntax =
@@ -138,6 +138,8 @@ pub struct Planned {
     pub answer_schema: Option<SchemaRef>,
     /// What a continuous query reads of each table that it joins to.
     pub joined: Vec<JoinedRows>,
+    /// A continuous query's windows, with the look-back that it needs.
+    pub windowing: Option<Windowing>,
     /// What [`load`] can reuse on this node.
     pub derivation: Option<Box<Derivation>>,
 }
@@ -151,7 +153,9 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
             None => (query.schema_with_keys(), Vec::new()),
         };
-        Ok(Planned { derivation: Derivation::keep(query, &plan, tables), plan, answer_schema: Some(schema), joined })
+        let windowing = query.window_call.as_ref().map(|call| continuous::windowing(&query, call)).transpose()?;
+        let derivation = Derivation::keep(query, &plan, tables);
+        Ok(Planned { derivation, plan, answer_schema: Some(schema), joined, windowing })
     });
     planned.map_err(|error| error.pointing_into(&request.sql))
 }
@@ -218,10 +222,10 @@ pub fn load(
         .map_err(|error| error.pointing_into(sql))
 }
 
-/// Compiles a continuous query into its program. `tables` must also hold the [`WINDOWED`] table.
+/// Compiles a continuous query into its program. `tables` must also hold those of [`add_stream`].
 pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windowing) -> Result<Arc<dyn PaneProgram>> {
-    let program = Query::of_job(sql, tables, plan).and_then(|it| continuous::WindowProgram::new(&it, plan, windowing));
-    Ok(Arc::new(program.map_err(|error| error.pointing_into(sql))?))
+    let program = Query::of_job(sql, tables, plan).and_then(|it| continuous::load(&it, plan, windowing));
+    program.map_err(|error| error.pointing_into(sql))
 }
 
 /// Whether a continuous query keeps a meaning that a later edition of SQL has corrected. `tables` is as for [`load_per_window`].

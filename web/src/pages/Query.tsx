@@ -73,7 +73,7 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
     if (!sql) return editor.current!.focus();
     closeCompletion(editor.current!);
     // Each window of a continuous query is exact, so it has no error to stop at.
-    submit(sql, /\b(tumble|hop)\s*\(/i.test(sql) ? "" : untilError);
+    submit(sql, /\b(tumble|hop|cumulate|session)\s*\(|\bemit\s+final\b/i.test(sql) ? "" : untilError);
   }
 
   useLayoutEffect(() => {

@@ -12,6 +12,7 @@
 //! finish   for each window, the program's answer
 //! ```
 
+mod due_keys;
 mod panes;
 mod records;
 mod table;
@@ -61,6 +62,12 @@ pub trait PaneProgram: Program {
     /// is a function of its records, but may run out of memory on one node and not on another.
     fn is_digested_by_input(&self) -> bool {
         false
+    }
+
+    /// If the program keeps records by key, the panes whose keys alone can have rows in `window`. It is then given only those
+    /// keys' state, and only once the window has closed. An empty partial result means that it found no rows.
+    fn deciding_panes(&self, _window: WindowId) -> Option<Range<Pane>> {
+        None
     }
 
     /// Like [`Program::finish`], for one window, which has no `partials` if it is empty. Windows come in order, and each
@@ -169,19 +176,24 @@ impl Windowed {
         window: WindowId,
         runs: &BTreeMap<Pane, Result<Run, String>>,
         coverage: &Coverage,
-    ) -> Result<Result<Bytes, String>> {
-        let mut state = Snapshot::default();
-        for (_, run) in runs.range(self.windowing.panes_of(window)) {
-            // Panes hold different records of the same chunks, so they are joined under empty labels, which cannot
-            // overlap.
-            state = match run {
-                Ok(run) => state.join(&Snapshot::new(Label::default(), run.clone()))?,
-                Err(why) => return Ok(Err(why.clone())),
-            };
+    ) -> Result<Option<Result<Bytes, String>>> {
+        let (coverage, deciding) = (coverage_of_window(coverage, window), self.inner.deciding_panes(window));
+        if deciding.clone().is_some_and(|panes| !coverage.complete || runs.range(panes).next().is_none()) {
+            return Ok(None);
         }
-        attempt(0, || {
-            self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &coverage_of_window(coverage, window))
-        })
+        let runs_of = |panes| runs.range(panes).map(|(_, run)| run.clone()).collect::<Result<Vec<Run>, String>>();
+        let own = match runs_of(self.windowing.panes_of(window)) {
+            Ok(own) => own,
+            Err(why) => return Ok(Some(Err(why))),
+        };
+        if let Some(Ok(deciding)) = deciding.map(runs_of) {
+            let partial = attempt(0, || self.inner.reduce(due_keys::state_of(&deciding, own)?, &coverage))?;
+            return Ok(Some(partial).filter(|partial| !partial.as_ref().is_ok_and(Bytes::is_empty)));
+        }
+        // Panes hold different records of the same chunks, so they are joined under empty labels, which cannot overlap.
+        let mut panes = own.into_iter().map(|run| Snapshot::new(Label::default(), run));
+        let state = panes.try_fold(Snapshot::default(), |state, pane| state.join(&pane))?;
+        attempt(0, || self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &coverage)).map(Some)
     }
 }
 
@@ -258,7 +270,7 @@ impl Program for Windowed {
             unseen
         });
         for window in shown(held, &coverage.windows) {
-            partials.by_window.insert(window, self.reduce_window(window, &runs, coverage)?);
+            partials.by_window.extend(self.reduce_window(window, &runs, coverage)?.map(|partial| (window, partial)));
         }
         postcard::to_stdvec(&partials).map(Bytes::from).map_err(serialization_failure)
     }

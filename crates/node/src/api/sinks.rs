@@ -48,7 +48,7 @@ impl SinksApi {
         let definition = SinkDefinition { query: definition.query.to_lowercase(), to, ..definition };
         let SinkDefinition { query, after, .. } = &definition;
         let Some(continuous) = &plan.continuous else {
-            return refusal(format!("job {query} has no windows; a sink is for a query on TUMBLE or HOP"));
+            return refusal(format!("job {query} has no windows; a sink is for a continuous query"));
         };
         if !is_plain(name) {
             return refusal(format!("{name:?} cannot name a sink: use letters, digits and underscores"));

@@ -12,7 +12,7 @@ use firstlight_compute::windows::Windowed;
 use firstlight_compute::{Program, ResultSpill};
 use firstlight_model::profile::WorkPhase;
 use firstlight_model::{Continuous, Failure, Work};
-use firstlight_sql::{self as sql, Tables, WINDOWED};
+use firstlight_sql::{self as sql, Tables};
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::Streams;
 use firstlight_storage::tables::{SampleDesign, Table};
@@ -163,7 +163,7 @@ impl ProgramLoader {
             Work::Sql(sql) => {
                 let may_wait = !tables.is_empty();
                 tables.values_mut().for_each(|table| *table = joined::reading_copy(&self.store, &job.plan, table));
-                tables.insert(WINDOWED.to_owned(), sql::table_of_a_window(stream.schema_for(sql))?);
+                sql::add_stream(&mut tables, &continuous.name, stream.schema_for(sql), stream.time_column())?;
                 let (sql, plan) = (sql.clone(), job.plan.clone());
                 let load = move || {
                     let program = sql::load_per_window(&sql, &plan, &tables, windowing)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use firstlight_model::profile::WorkPhase;
 use firstlight_model::{Continuous, Failure, SqlEdition, Work};
-use firstlight_sql::{self as sql, WINDOWED};
+use firstlight_sql as sql;
 
 use super::job::Job;
 use super::loader::ProgramLoader;
@@ -34,7 +34,7 @@ impl ProgramLoader {
     async fn is_outdated(&self, job: &Job, text: &str, continuous: &Continuous) -> Result<bool, Failure> {
         let mut tables = self.pinned_tables(job).await?;
         let stream = self.streams.get(continuous.stream).await?.as_of(continuous.revision).await?;
-        tables.insert(WINDOWED.to_owned(), sql::table_of_a_window(stream.schema_for(text))?);
+        sql::add_stream(&mut tables, &continuous.name, stream.schema_for(text), stream.time_column())?;
         let (text, plan) = (text.to_owned(), job.plan.clone());
         let check = move || sql::has_outdated_meaning(&text, &plan, &tables);
         self.pool.run_task(Priority::Quick, self.account(job, WorkPhase::Load), check).await

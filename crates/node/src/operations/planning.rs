@@ -131,7 +131,7 @@ impl Planner {
                 let stream = windows.as_ref().map(|windows| &*windows.stream);
                 let answer_schema = matches!(program.code, Code::Commands(_)).then(schema_of_commands);
                 let plan = self.hosting.plan(&self.catalog, program, files, request, stream).await?;
-                (Planned { plan, answer_schema, joined: Vec::new(), derivation: None }, windows)
+                (Planned { plan, answer_schema, joined: Vec::new(), windowing: None, derivation: None }, windows)
             }
             _ => {
                 return Err(Failure::Permanent(
@@ -140,7 +140,8 @@ impl Planner {
             }
         };
         match windows {
-            Some(windows) => {
+            Some(mut windows) => {
+                windows.windowing = planned.windowing.unwrap_or(windows.windowing);
                 let (plan, made) = self.continuous.make_continuous(windows, job, planned.plan).await?;
                 (planned.plan, *pin) = (plan, Some(made));
                 self.copy_joined(&planned.plan, std::mem::take(&mut planned.joined)).await.map(|()| planned)
@@ -281,7 +282,10 @@ impl Planner {
         planner: fn(&Request, &LatestTables) -> Result<T, Failure>,
         pins: &mut Vec<PinnedTable>,
     ) -> Result<(T, Option<WindowRequest>), Failure> {
-        let (names, window_call) = self.sources(&request.user, request.sql.clone()).await?;
+        let (mut names, mut window_call) = self.sources(&request.user, request.sql.clone()).await?;
+        if let Some(call) = &mut window_call {
+            self.continuous.allow_for_view(call, &mut names).await?;
+        }
         let look_up = || async {
             let Resolved { mut latest, views, names } = self.catalog.resolve(&names, &request.user, session).await?;
             let sql = sql::with_views(&request.sql, views.iter().map(|(name, view)| (&**name, &*view.sql)));
@@ -308,12 +312,11 @@ impl Planner {
         let statement = Statement::new(&request.user, &request.sql);
         let account = statement.account(&self.pool, None);
         pins.extend(latest.tables.iter().map(|(name, table)| table.pin(name)));
-        let windows = window_call.map(|call| self.continuous.windows_of_query(call));
+        let windows = window_call.map(|call| self.continuous.windows_of_query(call, &mut latest.tables));
         let windows = OptionFuture::from(windows).await.transpose()?;
-        if let Some(windows) = &windows {
+        if let Some(WindowRequest { stream, .. }) = &windows {
             self.continuous.refuse_live_tables(&latest.tables).await?;
-            let windowed = sql::table_of_a_window(windows.stream.schema_for(&request.sql))?;
-            latest.tables.insert(sql::WINDOWED.to_owned(), windowed);
+            sql::add_stream(&mut latest.tables, stream.name(), stream.schema_for(&request.sql), stream.time_column())?;
         }
 
         let may_wait = latest.tables.values().any(|table| table.is_remote());

@@ -174,7 +174,7 @@ fn is_one_of(expr: &Expr, columns: &[Column]) -> bool {
 
 /// A scan of the table of `paths`, with all their columns and the `key`, of the rows that any of them may need. Also
 /// returns the condition of each.
-fn shared_scan(paths: &[&ScanPath], key: usize) -> Result<(ScanPath, Vec<Option<Expr>>)> {
+pub(crate) fn shared_scan(paths: &[&ScanPath], key: usize) -> Result<(ScanPath, Vec<Option<Expr>>)> {
     let scan = scan_of_all(paths, Some(key))?;
     let of_path = |path: &&ScanPath| {
         let conditions = path.conditions().into_iter().filter_map(|condition| restated(condition, &path.name).ok());

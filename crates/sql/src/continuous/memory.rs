@@ -86,7 +86,7 @@ fn summing(call: &WindowFunction, value: Expr) -> WindowFunction {
     sum
 }
 
-fn literal_count(expr: &Expr) -> Option<usize> {
+pub(super) fn literal_count(expr: &Expr) -> Option<usize> {
     count(expr.clone().unalias().as_literal()?)
 }
 

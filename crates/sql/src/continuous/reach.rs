@@ -58,6 +58,18 @@ pub(super) fn of_calls(node: &Window) -> Result<Vec<Reach>> {
     Ok(calls_of(node).map(reach).collect())
 }
 
+/// Whether a node is an aggregate or a window function that never puts together rows with different values of `window_end`.
+pub(super) fn is_by_window_end(plan: &LogicalPlan) -> Result<bool> {
+    let [input] = plan.inputs()[..] else { return Ok(false) };
+    let rows = rows_of(input)?;
+    let has_end = |keys: &[Expr]| keys.iter().any(|key| rows.role_of(key, input.schema()) == Role::Bound(1));
+    Ok(match plan {
+        LogicalPlan::Aggregate(node) => has_end(&node.group_expr),
+        LogicalPlan::Window(node) => calls_of(node).all(|call| has_end(&call.params.partition_by)),
+        _ => false,
+    })
+}
+
 fn rows_of(plan: &LogicalPlan) -> Result<WindowRows> {
     let mut inputs = plan.inputs().into_iter().map(rows_of).collect::<Result<Vec<_>>>()?;
     Ok(match plan {

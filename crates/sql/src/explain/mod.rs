@@ -120,6 +120,9 @@ pub(crate) fn describe_continuous(query: &Query, plan: &Plan, call: &WindowCall)
     let mut lines =
         vec![format!("Continuous: this runs over each window of {}, with a map for each partition", call.stream)];
     lines.extend(plan.whole.iter().map(|table| format!("Read whole by every node, as it is now: {}", table.name)));
+    if let Some((how, source)) = continuous::describe_source(query, call)?.zip(query.source.as_ref()) {
+        lines.extend([how].into_iter().chain(indented(&source.plan, 2)).chain(["For each window".to_owned()]));
+    }
     lines.extend(continuous::split_of(&query.plan)?.path.operators.iter().flat_map(describe_operator));
     Ok(lines.join("\n"))
 }

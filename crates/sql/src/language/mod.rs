@@ -99,6 +99,7 @@ mod untyped_text;
 mod using;
 mod views;
 pub mod walk;
+mod window_source;
 mod windows;
 mod written_aliases;
 mod zones;
@@ -129,7 +130,11 @@ pub(super) use self::syntax::Syntax;
 pub(super) use self::text_limits::check_text;
 pub(super) use self::views::ONE_STATEMENT;
 pub use self::views::with_views;
-pub(super) use self::windows::BOUNDS;
+pub use self::window_source::add_stream;
+#[cfg(test)]
+pub(super) use self::window_source::table_of_a_window;
+pub(super) use self::window_source::{Source, event_time_of};
+pub(super) use self::windows::{BOUNDS, CallKind};
 pub use self::windows::{WINDOWED, WindowCall};
 use crate::error::{Error, Result};
 pub use crate::semantics::Tables;
@@ -149,8 +154,10 @@ pub(super) struct Query {
     pub columns: Vec<Column>,
     /// Every table that the text mentions, and each stream that continues one, even if the plan turned out not to need it.
     pub mentioned: Vec<String>,
-    /// The query's `TUMBLE` or `HOP` call, if it is continuous.
+    /// The query's call of a window function, if it is continuous.
     pub window_call: Option<WindowCall>,
+    /// The query that the call reads, unless that is the stream itself.
+    pub source: Option<Source>,
     /// Identifies the plan as it was derived from the text.
     pub digest: u64,
 }
@@ -165,8 +172,15 @@ impl Query {
 
     /// Plans `sql` with the meaning that it has in `environment`.
     pub(super) fn in_environment(environment: Environment, sql: &str, tables: &Tables) -> Result<Query> {
-        let plan = |syntax| Query::of(syntax, environment, tables);
         let syntax = Syntax::new(sql, environment.edition, environment.zone.is_some())?;
+        match syntax.window_call.clone() {
+            Some(call) => window_source::plan(syntax, &call, environment, tables),
+            None => Query::locating_errors(syntax, environment, tables),
+        }
+    }
+
+    fn locating_errors(syntax: Syntax, environment: Environment, tables: &Tables) -> Result<Query> {
+        let plan = |syntax| Query::of(syntax, environment, tables);
         plan(syntax.clone()).map_err(|error| {
             let is_valid = |statement| plan(Syntax { statement, ..syntax.clone() }).is_ok();
             error.or_at(|| error_location::locate(&syntax.statement, is_valid))
@@ -190,14 +204,15 @@ impl Query {
         // A digest leaves out the values of lists, so the plans are compared as text.
         let planned = |environment| {
             let query = Query::in_environment(environment, sql, tables)?;
-            Ok::<_, Error>((query.digest, query.plan.display_indent().to_string()))
+            let plans = query.source.iter().map(|source| &source.plan).chain([&query.plan]);
+            Ok::<_, Error>((query.digest, String::from_iter(plans.map(|plan| plan.display_indent().to_string()))))
         };
         let own = Environment::of_job(job);
         Ok(Some(planned(own)?) != planned(Environment { edition: SqlEdition::LATEST, ..own }).ok())
     }
 
     fn of(
-        Syntax { mut statement, mentioned, mut spellings, aliases, folded_fields, words, window_call }: Syntax,
+        Syntax { mut statement, mentioned, mut spellings, aliases, folded_fields, words, window_call, source: _ }: Syntax,
         environment: Environment,
         tables: &Tables,
     ) -> Result<Query> {
@@ -220,7 +235,7 @@ impl Query {
         let columns = distinct_names(names.map(|name| abridge(name, NAME_BYTES_MAX))).into_iter().zip(fields);
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
         let (columns, digest) = (columns.collect(), digest::digest(&plan)?);
-        Ok(Query { columns, plan, mentioned: catalog.names(), window_call, digest })
+        Ok(Query { columns, plan, mentioned: catalog.names(), window_call, source: None, digest })
     }
 
     /// The same query with its largest total as its input, if it has several as subqueries and no `FROM`.

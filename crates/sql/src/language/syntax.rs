@@ -22,7 +22,7 @@ use super::windows::WindowCall;
 use super::written_aliases::WrittenAliases;
 use super::{
     allowed, forms, group_by, lookalikes, macros, numeric, rows, set_operations, snippets, subquery_names, text_limits,
-    time_spellings, using, windows,
+    time_spellings, using, window_source, windows,
 };
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
@@ -44,8 +44,10 @@ pub(crate) struct Syntax {
     pub folded_fields: HashSet<String>,
     /// Every word of the text, as it was written.
     pub words: HashSet<String>,
-    /// The query's `TUMBLE` or `HOP` call, which has been replaced by a table in the statement.
+    /// The query's call of a window function, which has been replaced by a table in the statement.
     pub window_call: Option<WindowCall>,
+    /// The query that the call names, unless it can only mean a stream.
+    pub source: Option<Box<Syntax>>,
 }
 
 impl Syntax {
@@ -55,7 +57,19 @@ impl Syntax {
 
     /// `has_zone` is whether the query's time zone is another than UTC.
     pub(crate) fn new(sql: &str, edition: SqlEdition, has_zone: bool) -> Result<Syntax> {
-        let mut query = parse_query(&QueryDialect, sql)?;
+        let normalize = |query| Syntax::normalize(query, sql, edition, has_zone);
+        let mut syntax = normalize(parse_query(&QueryDialect, sql)?)?;
+        if let Some(call) = &mut syntax.window_call {
+            let candidates = window_source::candidates(&*parse_query(&QueryDialect, sql)?, call)?;
+            let candidates = candidates.into_iter().map(normalize).collect::<Result<Vec<_>>>()?;
+            // A `WITH` query that has the call, or follows the one that has, is not visible to it.
+            syntax.source = candidates.into_iter().find(|source| source.window_call.is_none()).map(Box::new);
+            call.has_source = syntax.source.is_some();
+        }
+        Ok(syntax)
+    }
+
+    fn normalize(mut query: Box<ast::Query>, sql: &str, edition: SqlEdition, has_zone: bool) -> Result<Syntax> {
         forms::rewrite_clauses(&mut query)?;
         allowed::check(&query)?;
         let mut normalizer = Normalizer { edition, has_zone, ..Normalizer::default() };
@@ -83,6 +97,7 @@ impl Syntax {
             aliases: normalizer.aliases,
             folded_fields: normalizer.folded_fields,
             window_call: normalizer.window_call,
+            source: None,
         })
     }
 }

@@ -54,7 +54,7 @@ pub(super) fn inline(mut query: Box<Query>, definitions: impl Iterator<Item = St
 }
 
 /// The name of a view's `WITH` query. No table has a space in its name.
-fn private_name(view: &Ident) -> Ident {
+pub(super) fn private_name(view: &Ident) -> Ident {
     Ident::with_quote_and_span('"', view.span, format!("view {}", view.value.to_lowercase()))
 }
 

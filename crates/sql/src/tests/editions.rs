@@ -6,7 +6,8 @@ use serde_json::json;
 
 use super::{Warehouse, parse, request};
 use crate::language::Query;
-use crate::{Tables, WINDOWED, has_outdated_meaning, table_of_a_window};
+use crate::language::table_of_a_window;
+use crate::{Tables, WINDOWED, has_outdated_meaning};
 
 #[test]
 fn a_plan_is_answered_in_its_own_edition() {

@@ -22,7 +22,7 @@ const REDUCERS_MAX: u32 = 8;
 /// The stream and the windows that a submit asks for.
 pub(crate) struct WindowRequest {
     pub(crate) stream: Arc<Stream>,
-    windowing: Windowing,
+    pub(crate) windowing: Windowing,
 }
 
 /// Where a job takes over from a failed one of the same name.
@@ -35,9 +35,30 @@ struct Resumption {
 }
 
 impl ContinuousPlanner {
-    /// Resolves a query's TUMBLE or HOP call, which must be on the stream's event-time column.
-    pub(crate) async fn windows_of_query(&self, call: WindowCall) -> Result<WindowRequest, Failure> {
-        let stream = self.find_stream(&call.stream).await?;
+    /// If a call's name is no stream's, it may be a view's. It is then added to the `names` that are to be looked up.
+    pub(crate) async fn allow_for_view(&self, call: &mut WindowCall, names: &mut Vec<String>) -> Result<(), Failure> {
+        if is_plain(&call.stream) && self.stream_named(&call.stream).await?.is_none() {
+            names.extend(Some(call.stream.clone()).filter(|name| !names.contains(name)));
+            call.has_source = true;
+        }
+        Ok(())
+    }
+
+    /// Finds the stream that a query follows. If that is read through a view or a `WITH` query, its table is among the query's
+    /// `tables`, and is taken out. Otherwise the call must be on the stream's event-time column.
+    pub(crate) async fn windows_of_query(
+        &self,
+        call: WindowCall,
+        tables: &mut Tables,
+    ) -> Result<WindowRequest, Failure> {
+        let mut names = Vec::from_iter(tables.keys().filter(|_| call.has_source).cloned());
+        while let Some(name) = names.pop() {
+            if let Some(stream) = self.stream_named(&name).await? {
+                tables.remove(&name);
+                return Ok(WindowRequest { stream, windowing: call.windowing });
+            }
+        }
+        let stream = self.stream_named(&call.stream).await?.ok_or_else(|| Failure::Permanent(call.no_stream()))?;
         let time = &stream.definition().time;
         if !time.eq_ignore_ascii_case(&call.time) {
             let why = format!("Only {time} has a watermark in the stream {}, so windows must be of that", call.stream);
@@ -90,7 +111,7 @@ impl ContinuousPlanner {
             _ => requested_start,
         };
         let mut first_open = windowing.first_open_at(time.unwrap_or(MIN_TIME));
-        let first_start = windowing.bounds(first_open).start;
+        let first_start = windowing.reach(first_open).start;
         let pin = stream.pin_tentatively(job).await?;
         let start = stream.pin_from(job, options.name.as_deref(), first_start).await?;
         // The history does not reach back that far. Skip to the first complete window, or refuse if the user asked for
@@ -152,7 +173,7 @@ impl ContinuousPlanner {
         let failed = job_state.map(|stored| stored.value).filter(|it| matches!(it.ending, Some(Ending::Failed(_))));
         let former = former.and_then(|plan| plan.continuous).filter(is_same);
         Ok(failed.and_then(|it| it.window_progress).zip(former).map(|(progress, former)| Resumption {
-            time: windowing.bounds(progress.first_unpublished).end.saturating_sub(1),
+            time: windowing.reach(progress.first_unpublished).end.saturating_sub(1),
             precedes_stream: former.awaits_stream_at(progress.first_unpublished),
         }))
     }
@@ -196,12 +217,11 @@ impl ContinuousPlanner {
     }
 
     async fn find_stream(&self, name: &str) -> Result<Arc<Stream>, Failure> {
-        let stream = if is_plain(name) { self.streams.named(name).await? } else { None };
-        stream.ok_or_else(|| {
-        Failure::Permanent(format!(
-            "There is no stream named {name}; see `firstlight stream list`. To cut a table by time, group by time_bucket()"
-        ))
-    })
+        self.stream_named(name).await?.ok_or_else(|| Failure::Permanent(WindowCall::no_stream_named(name)))
+    }
+
+    async fn stream_named(&self, name: &str) -> Result<Option<Arc<Stream>>, Failure> {
+        if is_plain(name) { self.streams.named(name).await } else { Ok(None) }
     }
 }
 

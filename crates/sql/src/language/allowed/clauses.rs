@@ -18,7 +18,8 @@ use crate::language::windows;
 const NO_FILES: &str =
     "Queries read tables, not files or table functions; add the files with `firstlight table add NAME PATH`";
 
-const TABLE_FUNCTIONS: &str = "which takes only generate_series(), range(), unnest(), TUMBLE() and HOP()";
+const TABLE_FUNCTIONS: &str =
+    "which takes only generate_series(), range(), unnest(), TUMBLE(), HOP(), CUMULATE() and SESSION()";
 
 pub(super) fn check_query(query: &Query) -> Result<()> {
     let Query { with, body, order_by, limit_clause, fetch, locks, for_clause, settings, format_clause, pipe_operators } =
@@ -260,7 +261,7 @@ pub(super) fn check_table(factor: &TableFactor) -> Result<()> {
 }
 
 fn check_table_name(name: &ObjectName, arguments: Option<&TableFunctionArgs>) -> Result<()> {
-    arguments.map_or(Ok(()), |_| windows::refuse_other_kinds(name))?;
+    arguments.filter(|_| !windows::is_window_function(name)).map_or(Ok(()), |_| windows::refuse_other_kinds(name))?;
     let is_file = name.0.last().and_then(|part| part.as_ident()).is_none_or(|table| table.quote_style == Some('\''));
     let why = match arguments {
         Some(TableFunctionArgs { args: _, settings: None }) if windows::is_window_function(name) => return Ok(()),

@@ -56,6 +56,7 @@ const RULES: &[Rule] = &[
     Rule::Tokens(in_values::into_subquery),
     Rule::Tokens(asof::add_match_condition),
     Rule::Tokens(window_calls::without_table_keywords),
+    Rule::Tokens(window_calls::emit_final_into_call),
     Rule::Query(fetch::into_limit),
     Rule::Query(distinct_on::mark),
     Rule::Joins(asof::mark),

@@ -1,10 +1,39 @@
-//! The standard's spelling of a window function in `FROM`, which the parser does not read.
+//! The spellings of a continuous query that the parser does not read: the standard's window functions, and `EMIT FINAL`.
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::templates::keywords;
+use crate::language::windows::{EMIT_FINAL, FUNCTIONS};
 
-const FUNCTIONS: [&str; 4] = ["TUMBLE", "HOP", "CUMULATE", "SESSION"];
+/// Makes the query before `EMIT FINAL [EVERY step]` a `WITH` query, which is read through a window function. A query that
+/// has such a function already publishes only final rows, and just loses the two words.
+pub(super) fn emit_final_into_call(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let end = tokens.iter().position(|token| token.token == Token::SemiColon).unwrap_or(tokens.len());
+    let (indexes, words): (Vec<_>, Vec<_>) = keywords(&tokens[..end]).into_iter().unzip();
+    let words = Vec::from_iter(words.iter().map(String::as_str));
+    let is_clause = |&place: &usize| {
+        // After these, `emit final` is a table or a column with its alias.
+        let is_name = ["SELECT", "FROM", "JOIN"].contains(&words[place - 1])
+            || matches!(tokens[indexes[place - 1]].token, Token::Comma | Token::Period);
+        matches!(words[place..], ["EMIT", "FINAL"] | ["EMIT", "FINAL", "EVERY", _, ..]) && !is_name
+    };
+    let Some(place) = (1..words.len()).find(is_clause) else { return tokens };
+    let (clause, step) = (indexes[place], indexes.get(place + 3).map(|&step| tokens[step..end].to_vec()));
+    if words.windows(2).any(|pair| FUNCTIONS.contains(&pair[0]) && pair[1] == "(") {
+        tokens.drain(clause..if step.is_none() { end } else { clause });
+        return tokens;
+    }
+    let span = tokens[clause].span;
+    let spelled = |text: &str| {
+        let tokens = Tokenizer::new(&DuckDbDialect, text).tokenize().unwrap_or_default();
+        Vec::from_iter(tokens.into_iter().map(|token| TokenWithSpan::new(token, span)))
+    };
+    let call = spelled(&format!(r#") SELECT * EXCLUDE (window_start, window_end) FROM {EMIT_FINAL}("final rows""#));
+    let step = step.map(|step| [spelled(","), step].concat()).unwrap_or_default();
+    tokens.splice(clause..end, [call, step, spelled(")")].concat());
+    [spelled(r#"WITH "final rows" AS ("#), tokens].concat()
+}
 
 /// Makes `TABLE(TUMBLE(TABLE scans, …))` into `TUMBLE(scans, …)`. Either `TABLE` may be left out.
 pub(super) fn without_table_keywords(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
