@@ -28,6 +28,6 @@ pub use error::Result;
 pub use firstlight_storage::tables::Fetch;
 pub use page::{HashRange, Page, Pages};
 pub use program::{
-    Carried, Changes, Coverage, EarlyResult, MapOutput, Precision, Program, ProgramAnswer, Repeatable, Request,
-    ResultSpill, Stage, StageInput, Task, WindowAnswers, output,
+    Carried, Changes, Coverage, EarlyResult, HeldPanes, MapOutput, Precision, Program, ProgramAnswer, Repeatable,
+    Request, ResultSpill, Stage, StageInput, Task, WindowAnswers, output,
 };

@@ -5,6 +5,7 @@
 //! alike.
 
 mod coverage;
+mod held_panes;
 mod job_answer;
 pub mod output;
 mod refresh;
@@ -20,6 +21,7 @@ use firstlight_model::{BlockId, Chunk, Failure};
 use firstlight_storage::tables::{Fetch, Table};
 
 pub use self::coverage::Coverage;
+pub use self::held_panes::HeldPanes;
 pub use self::job_answer::{Carried, Precision, ProgramAnswer, WindowAnswers};
 pub use self::refresh::{Changes, EarlyResult};
 pub use self::request::Request;
@@ -117,6 +119,12 @@ pub trait Program: Send + Sync {
     /// At an incomplete cut, a permanent failure means only that this cut has no answer. A partial sum may overflow, or
     /// a partial count be a zero divisor, in a query whose exact answer is sound.
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer>;
+
+    /// What a continuous job does in place of `reduce`. It first brings the partition's `panes` up to the cut, which has `added`
+    /// these pages to them.
+    fn reduce_windows(&self, _panes: &mut HeldPanes, _added: Pages<'_>, _coverage: &Coverage) -> Result<Bytes> {
+        Err(Failure::Permanent("this job has no windows".to_owned()))
+    }
 
     /// What a continuous job does in place of `finish`, given what the windows before those of `coverage` left to them.
     /// Unless the stream `has_begun` by the first of those windows, the empty ones before its first record are left out.

@@ -2,10 +2,12 @@
 //!
 //! Invariant: each such key's rows are in one page. Keys are known by their hashes, so a few others may come with them.
 
+use std::cmp::Ordering;
+
 use arrow::array::UInt32Array;
 use arrow::compute::take_record_batch;
 
-use super::panes::failure;
+use super::panes::{failure, untagged};
 use crate::budget;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
@@ -14,7 +16,7 @@ use crate::runs::Run;
 /// A page is meant to have at most about this many rows.
 const PAGE_ROWS: u64 = 1 << 16;
 
-/// The rows of `runs` whose hashes are also in one of the `deciding` runs.
+/// The inner program's rows in `runs` whose hashes are also in one of the `deciding` runs.
 pub(super) fn state_of(deciding: &[Run], runs: Vec<Run>) -> Result<Pages<'static>> {
     let mut due = Vec::new();
     for page in deciding.iter().flat_map(|run| run.read(HashRange::ALL)) {
@@ -22,11 +24,14 @@ pub(super) fn state_of(deciding: &[Run], runs: Vec<Run>) -> Result<Pages<'static
     }
     due.sort_unstable();
     due.dedup();
-    // At worst every row is of a due key.
+    // At worst every row is of a due key. Each page visits every run, so more keys are taken while pages come out small.
     let pages = runs.iter().map(Run::rows).sum::<u64>().div_ceil(PAGE_ROWS).max(1);
-    let hashes_in_a_page = due.len().div_ceil(pages as usize).max(1);
-    let starts = (0..due.len()).step_by(hashes_in_a_page);
-    Ok(Box::new(starts.map(move |start| rows_with(&due[start..due.len().min(start + hashes_in_a_page)], &runs))))
+    let (mut start, mut count) = (0, due.len().div_ceil(pages as usize));
+    Ok(Box::new(std::iter::from_fn(move || {
+        let hashes = Some(&due[start..due.len().min(start + count)]).filter(|hashes| !hashes.is_empty())?;
+        start += hashes.len();
+        Some(rows_with(hashes, &runs).inspect(|page| count *= if (page.rows() as u64) < PAGE_ROWS / 2 { 2 } else { 1 }))
+    })))
 }
 
 /// The rows that have one of some rising `hashes`, each of which is in some run.
@@ -38,18 +43,55 @@ fn rows_with(hashes: &[u32], runs: &[Run]) -> Result<Page> {
         let page = page?;
         let places = places_of(hashes, page.hashes());
         if !places.is_empty() {
-            found.push(Page::new(take_record_batch(page.batch(), &UInt32Array::from(places)).map_err(failure)?));
+            found.push(Page::new(
+                take_record_batch(untagged(&page).batch(), &UInt32Array::from(places)).map_err(failure)?,
+            ));
         }
     }
     Page::interleave(&found)
 }
 
-/// Which of the `held` hashes are `wanted`. Both rise, and the shorter is looked up in the longer.
-fn places_of(wanted: &[u32], held: &[u32]) -> Vec<u32> {
-    if held.len() <= wanted.len() {
-        return (0..held.len() as u32).filter(|&place| wanted.binary_search(&held[place as usize]).is_ok()).collect();
+/// Which of the `held` hashes are `wanted`. Both rise, and either may be much the longer, so this is a galloping intersection.
+fn places_of(mut wanted: &[u32], held: &[u32]) -> Vec<u32> {
+    let (mut places, mut at) = (Vec::new(), 0);
+    while let (Some(&hash), Some(&own)) = (wanted.first(), held.get(at)) {
+        match hash.cmp(&own) {
+            Ordering::Less => wanted = &wanted[count_below(wanted, own)..],
+            Ordering::Greater => at += count_below(&held[at..], hash),
+            Ordering::Equal => {
+                places.push(at as u32);
+                at += 1;
+            }
+        }
     }
-    let equal_to =
-        |&hash: &u32| (held.partition_point(|&other| other < hash)..held.len()).take_while(move |&at| held[at] == hash);
-    wanted.iter().flat_map(equal_to).map(|place| place as u32).collect()
+    places
+}
+
+fn count_below(rising: &[u32], limit: u32) -> usize {
+    let mut end = 1;
+    while rising.get(end).is_some_and(|&hash| hash < limit) {
+        end *= 2;
+    }
+    end / 2 + rising[end / 2..end.min(rising.len())].partition_point(|&hash| hash < limit)
+}
+
+#[cfg(test)]
+mod tests {
+    use firstlight_model::mix;
+
+    use super::*;
+
+    #[test]
+    fn every_row_with_a_wanted_hash_is_found_whichever_list_is_longer() {
+        for (seed, (wanted, held)) in (0..).zip([(0, 9), (9, 0), (3, 900), (900, 3), (300, 300), (900, 900)]) {
+            let drawn = |side: u64, count: u64| {
+                let mut hashes = Vec::from_iter((0..count).map(|draw| (mix(2 * seed + side, draw) % 500) as u32));
+                hashes.sort_unstable();
+                hashes
+            };
+            let (wanted, held) = (drawn(0, wanted), drawn(1, held));
+            let expected = (0..held.len() as u32).filter(|&place| wanted.contains(&held[place as usize]));
+            assert_eq!(places_of(&wanted, &held), Vec::from_iter(expected));
+        }
+    }
 }

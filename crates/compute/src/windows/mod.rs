@@ -8,13 +8,14 @@
 //!
 //! ```text
 //! map      chunk -> its records, by pane -> the program's page for each -> one page, with a last column of panes
-//! reduce   state -> a run for each pane -> for each window, its panes merged -> the program's partial result
+//! reduce   what a cut adds -> its panes' runs -> for each window, its panes merged -> the program's partial result
 //! finish   for each window, the program's answer
 //! ```
 
 mod due_keys;
 mod panes;
 mod records;
+mod sealing;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,21 +26,21 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
 use bytes::Bytes;
-use firstlight_model::{Chunk, Continuous, Failure, Label, Pane, WindowId, Windowing, abridge};
+use firstlight_model::{Chunk, Continuous, Failure, Pane, WindowId, Windowing, abridge};
 use firstlight_storage::streams::Stream;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 use self::panes::PaneState;
-pub use self::panes::forget_before;
 use self::records::OnTimeRecords;
+use self::sealing::Sealing;
 pub use self::table::TableFile;
 use crate::budget;
 use crate::digest;
 use crate::error::Result;
-use crate::page::{HashRange, Page, Pages};
-use crate::program::{Carried, Coverage, MapOutput, Program, ProgramAnswer, WindowAnswers};
-use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot, used_bytes};
+use crate::page::{Page, Pages};
+use crate::program::{Carried, Coverage, HeldPanes, MapOutput, Program, ProgramAnswer, WindowAnswers};
+use crate::runs::{RunStore, used_bytes};
 
 /// An estimate shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
@@ -153,47 +154,27 @@ impl Windowed {
         Ok(mapped.map_or_else(|why| PaneState::failed_everywhere(why, self.partitions), PaneState::Rows))
     }
 
-    /// Splits the state by pane in one pass, into runs that can spill. A pane that has failed has its error instead.
-    fn runs_by_pane(&self, state: Pages<'_>) -> Result<BTreeMap<Pane, Result<Run, String>>> {
-        let (mut writers, mut errors) = (BTreeMap::new(), BTreeMap::<Pane, String>::new());
-        for page in state {
-            for (pane, state) in panes::split(&page?)? {
-                let new_writer = || RunWriter::new(&self.run_store, Purpose::Reducing);
-                match state {
-                    PaneState::Rows(page) => writers.entry(pane).or_insert_with(new_writer).push(page)?,
-                    PaneState::Failed { why, .. } => _ = errors.entry(pane).or_insert(why),
-                }
-            }
-        }
-        let runs = writers.into_iter().map(|(pane, writer)| Ok((pane, Ok(writer.finish()?))));
-        let mut runs: BTreeMap<_, _> = runs.collect::<Result<_>>()?;
-        runs.extend(errors.into_iter().map(|(pane, why)| (pane, Err(why))));
-        Ok(runs)
-    }
-
+    /// A window's partial result, unless the program keeps records by key and has none for it.
     fn reduce_window(
         &self,
         window: WindowId,
-        runs: &BTreeMap<Pane, Result<Run, String>>,
+        panes: &mut Sealing<'_>,
         coverage: &Coverage,
     ) -> Result<Option<Result<Bytes, String>>> {
-        let (coverage, deciding) = (coverage_of_window(coverage, window), self.inner.deciding_panes(window));
-        if deciding.clone().is_some_and(|panes| !coverage.complete || runs.range(panes).next().is_none()) {
+        let (coverage, own) = (coverage_of_window(coverage, window), self.windowing.panes_of(window));
+        let deciding = self.inner.deciding_panes(window).map(|deciding| panes.runs_of(deciding));
+        if deciding.as_ref().is_some_and(|deciding| !coverage.complete || deciding.is_empty()) {
             return Ok(None);
         }
-        let runs_of = |panes| runs.range(panes).map(|(_, run)| run.clone()).collect::<Result<Vec<Run>, String>>();
-        let own = match runs_of(self.windowing.panes_of(window)) {
-            Ok(own) => own,
-            Err(why) => return Ok(Some(Err(why))),
-        };
-        if let Some(Ok(deciding)) = deciding.map(runs_of) {
-            let partial = attempt(0, || self.inner.reduce(due_keys::state_of(&deciding, own)?, &coverage))?;
-            return Ok(Some(partial).filter(|partial| !partial.as_ref().is_ok_and(Bytes::is_empty)));
+        if let Some((_, why)) = panes.held.errors.range(own.clone()).next() {
+            return Ok(Some(Err(why.clone())));
         }
-        // Panes hold different records of the same chunks, so they are joined under empty labels, which cannot overlap.
-        let mut panes = own.into_iter().map(|run| Snapshot::new(Label::default(), run));
-        let state = panes.try_fold(Snapshot::default(), |state, pane| state.join(&pane))?;
-        attempt(0, || self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &coverage)).map(Some)
+        let Some(deciding) = deciding else {
+            let state = panes.state_of(own)?;
+            return attempt(0, || self.inner.reduce(state, &coverage)).map(Some);
+        };
+        let partial = attempt(0, || self.inner.reduce(due_keys::state_of(&deciding, panes.runs_of(own))?, &coverage))?;
+        Ok(Some(partial).filter(|partial| !partial.as_ref().is_ok_and(Bytes::is_empty)))
     }
 }
 
@@ -242,6 +223,9 @@ impl Program for Windowed {
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
+        if let Some(page) = panes::interleaved_unless_meeting(pages)? {
+            return Ok(page);
+        }
         let mut by_pane = BTreeMap::<Pane, Vec<PaneState>>::new();
         for page in pages {
             panes::split(page)?.into_iter().for_each(|(pane, part)| by_pane.entry(pane).or_default().push(part));
@@ -258,7 +242,17 @@ impl Program for Windowed {
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
-        let runs = self.runs_by_pane(state)?;
+        self.reduce_windows(&mut HeldPanes::default(), state, coverage)
+    }
+
+    fn reduce_windows(&self, held: &mut HeldPanes, added: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
+        let closed = &coverage.windows;
+        let first_open = self.windowing.panes_of(closed.end.saturating_sub(1)).end;
+        let mut panes = Sealing { held, run_store: &self.run_store, inner: &*self.inner, first_open };
+        // Earlier panes belong only to windows that have been emitted.
+        let first = self.windowing.panes_of(closed.start).start;
+        panes.add(added, first, self, self.inner.deciding_panes(0).is_none())?;
+        let runs = &panes.held.runs;
         let last_held = runs.last_key_value().map(|(&pane, _)| self.windowing.windows_of(pane).end - 1);
         let mut partials = WindowPartials { last_held, ..WindowPartials::default() };
         let mut next = coverage.windows.start;
@@ -269,8 +263,10 @@ impl Program for Windowed {
             next = next.max(windows.end);
             unseen
         });
-        for window in shown(held, &coverage.windows) {
-            partials.by_window.extend(self.reduce_window(window, &runs, coverage)?.map(|partial| (window, partial)));
+        for window in Vec::from_iter(shown(held, closed)) {
+            partials
+                .by_window
+                .extend(self.reduce_window(window, &mut panes, coverage)?.map(|partial| (window, partial)));
         }
         postcard::to_stdvec(&partials).map(Bytes::from).map_err(serialization_failure)
     }

@@ -11,10 +11,9 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions, StringArray, UInt32Array,
-    make_array,
+    ArrayData, ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, StringArray, UInt32Array, make_array,
 };
-use arrow::compute::{filter_record_batch, min_string, take};
+use arrow::compute::{concat_batches, interleave_record_batch, min_string, take};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::{Failure, Pane};
@@ -23,14 +22,55 @@ use crate::error::Result;
 use crate::page::{HashRange, Page};
 use crate::program::Program;
 
-/// Removes the panes before `first` from a page of a continuous job's state.
-pub fn forget_before(first: Pane, page: Page) -> Result<Page> {
-    let panes = panes_of(&page);
-    if panes.iter().all(|&pane| pane >= first) {
-        return Ok(page);
+/// Pages of fewer panes than this are quick enough to combine pane by pane.
+const MANY_PANES: i64 = 16;
+
+/// The inner program's page, if all the rows are of one pane that has not failed.
+pub(super) fn untagged(page: &Page) -> Page {
+    let mut batch = page.batch().clone();
+    (0..2).for_each(|_| drop(batch.remove_column(batch.num_columns() - 1)));
+    Page::new(batch)
+}
+
+/// The least of a page's errors.
+pub(super) fn error_in(page: &Page) -> Option<&str> {
+    min_string(page.batch().column(page.batch().num_columns() - 2).as_string::<i32>())
+}
+
+/// Whether a page has rows of several panes.
+pub(super) fn is_mixed(page: &Page) -> bool {
+    panes_of(page).windows(2).any(|pair| pair[0] != pair[1])
+}
+
+/// Splits some pages that follow one another into a page for each pane, which keeps its two last columns.
+pub(super) fn by_pane(pages: &[Page]) -> Result<Vec<(Pane, Page)>> {
+    let all = match pages {
+        [only] => only.clone(),
+        _ => Page::new(concat_batches(pages[0].batch().schema_ref(), pages.iter().map(Page::batch)).map_err(failure)?),
+    };
+    let parts = group(all.batch(), panes_of(&all), |pane| pane)?;
+    Ok(parts.into_iter().map(|(pane, part)| (pane, Page::new(part))).collect())
+}
+
+/// All the rows of pages that span many panes, unless two pages have the same hash in the same pane. Then there is nothing to
+/// combine, as when the panes of a long window are written to a checkpoint.
+pub(super) fn interleaved_unless_meeting(pages: &[Page]) -> Result<Option<Page>> {
+    let all = || pages.iter().flat_map(panes_of);
+    if all().max().zip(all().min()).is_none_or(|(last, first)| last - first < MANY_PANES) {
+        return Ok(None);
     }
-    let remaining = BooleanArray::from_iter(panes.iter().map(|&pane| pane >= first));
-    filter_record_batch(page.batch(), &remaining).map(Page::new).map_err(failure)
+    let mut rows: Vec<(u32, Pane, u32, u32)> = Vec::new();
+    for (page, at) in pages.iter().zip(0..) {
+        let own = page.hashes().iter().zip(panes_of(page)).zip(0..);
+        rows.extend(own.map(|((&hash, &pane), row)| (hash, pane, at, row)));
+    }
+    rows.sort_unstable();
+    if rows.windows(2).any(|pair| (pair[0].0, pair[0].1) == (pair[1].0, pair[1].1) && pair[0].2 != pair[1].2) {
+        return Ok(None);
+    }
+    let places = Vec::from_iter(rows.into_iter().map(|(_, _, page, row)| (page as usize, row as usize)));
+    let batches = Vec::from_iter(pages.iter().map(Page::batch));
+    Ok(Some(Page::new(interleave_record_batch(&batches, &places).map_err(failure)?)))
 }
 
 /// What a page holds of one pane.
@@ -71,15 +111,11 @@ impl PaneState {
 
 /// Splits a page into its state for each pane. Of several errors in one pane, the least stands for all.
 pub(super) fn split(page: &Page) -> Result<Vec<(Pane, PaneState)>> {
-    let state_of = |(pane, mut part): (Pane, RecordBatch)| {
-        part.remove_column(part.num_columns() - 1);
-        let (errors, page) = (part.remove_column(part.num_columns() - 1), Page::new(part));
-        match min_string(errors.as_string::<i32>()) {
-            Some(why) => (pane, PaneState::Failed { hashes: page.hashes().to_vec(), why: why.to_owned() }),
-            None => (pane, PaneState::Rows(page)),
-        }
+    let state_of = |(pane, part): (Pane, Page)| match error_in(&part) {
+        Some(why) => (pane, PaneState::Failed { hashes: part.hashes().to_vec(), why: why.to_owned() }),
+        None => (pane, PaneState::Rows(untagged(&part))),
     };
-    Ok(group(page.batch(), panes_of(page), |pane| pane)?.into_iter().map(state_of).collect())
+    Ok(by_pane(std::slice::from_ref(page))?.into_iter().map(state_of).collect())
 }
 
 /// The reverse of [`split`], given the panes in order.
@@ -135,7 +171,8 @@ pub(super) fn group(
     rows.chunk_by(|one, other| one.0 == other.0).map(part).collect::<Result<_, _>>().map_err(failure)
 }
 
-fn tag(pane: Pane, error: Option<&str>, page: &Page) -> Result<Page> {
+/// The inner program's `page` as state of `pane`.
+pub(super) fn tag(pane: Pane, error: Option<&str>, page: &Page) -> Result<Page> {
     let (schema, mut columns, rows) = page.batch().clone().into_parts();
     let added = [Field::new("error", DataType::Utf8, true), Field::new("pane", DataType::Int64, false)];
     let fields = schema.fields().iter().cloned().chain(added.map(Arc::new));

@@ -14,6 +14,7 @@
 //! | `shared_scans` | maps a block that missed the cache for the other jobs that will need it |
 //! | `shuffle` | sends slices and other runs to other nodes, and asks them for theirs |
 //! | `reducer` | merges a partition's state at a cut, and computes its partial result |
+//! | `last_panes` | keeps a continuous job's partitions by pane from one cut to the next |
 //! | `stage`, `stage_runner` | compute a stage on one partition; share the threads between stages and chunks |
 //! | `checkpointer` | writes partition state to the shared store, and restores it |
 //! | `transfer` | encodes and decodes runs a few pages at a time, for the shuffle and for checkpoints |
@@ -22,6 +23,7 @@
 mod checkpointer;
 mod data;
 mod driver;
+mod last_panes;
 mod mapper;
 pub(crate) mod pause_points;
 mod planted;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use firstlight_compute::budget::{self, Pause};
 use firstlight_compute::runs::Combine;
 use firstlight_compute::{
-    Changes, Coverage, EarlyResult, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage,
+    Changes, Coverage, EarlyResult, HeldPanes, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage,
 };
 use firstlight_model::{Chunk, Failure, StageId};
 
@@ -92,6 +92,10 @@ impl Program for YieldingProgram {
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         self.program.reduce(self.pausing(state), coverage)
+    }
+
+    fn reduce_windows(&self, panes: &mut HeldPanes, added: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
+        self.program.reduce_windows(panes, self.pausing(added), coverage)
     }
 
     fn reduce_early(&self, state: Pages<'_>, coverage: &Coverage) -> Result<EarlyResult> {

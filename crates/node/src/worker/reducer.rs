@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_compute::runs::{Purpose, Run, RunSet, RunStore};
-use firstlight_compute::windows::forget_before;
 use firstlight_compute::{HashRange, Program, Result};
 use firstlight_protocol::Commit;
 
@@ -22,6 +21,7 @@ use crate::scheduler::Priority;
 pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes)> {
     let job = &scope.job;
     let change = scope.last_results.change(&scope.run_store, &pieces)?.filter(|_| !commit.complete);
+    let panes = commit.window_close.as_ref().map(|_| scope.last_panes.take(&pieces)).transpose()?;
     let state = gather(&scope.run_store, &commit, pieces)?;
     let state_bytes = snapshot_of(&state, &commit.cut.label())?.bytes();
     // The stages read the state themselves, and the last of them gives the partial result.
@@ -33,19 +33,14 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
     let program = YieldingProgram::load(scope).await?;
     let answers = job.answers_at(&commit);
     let (run_store, last_results) = (scope.run_store.clone(), scope.last_results.clone());
-    let windows = job.plan.continuous.as_ref().zip(commit.window_close.as_ref());
-    let first_pane = windows.map(|(continuous, close)| continuous.windowing.panes_of(close.closed.start).start);
+    let last_panes = scope.last_panes.clone();
 
     let _permit = if commit.complete { scope.last_evaluations.acquire().await.ok() } else { None };
     let task = move || {
-        if let Some(first_pane) = first_pane {
-            // Earlier panes belong only to windows that have been emitted, so the state is rewritten without them.
-            let pages = state.snapshot().read(HashRange::ALL, &program);
-            let run = Run::write(&run_store, Purpose::Reducing, pages.map(|page| forget_before(first_pane, page?)))?;
-            let partial_result = program.reduce(run.read(HashRange::ALL), &coverage_of(&commit))?;
-            let remaining = RunSet::new(&run_store, Purpose::Reducing);
-            remaining.add(&state.label(), run)?;
-            return Ok((Arc::new(remaining), partial_result));
+        if let Some((mut panes, added)) = panes {
+            let added = added.read(HashRange::ALL, &program);
+            let partial_result = program.reduce_windows(&mut panes, added, &coverage_of(&commit))?;
+            return Ok((last_panes.state_of(&run_store, state.label(), panes)?, partial_result));
         }
         if !answers {
             state.compact(&program)?;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use super::last_panes::LastPanes;
 use super::refresh::LastResults;
 use crate::cluster::membership::Membership;
 use crate::jobs::job::Job;
@@ -37,6 +38,7 @@ pub(super) struct JobScope {
     /// Bounds the threads and the memory that evaluations hold while they wait to write their rows.
     pub(super) last_evaluations: Semaphore,
     pub(super) last_results: LastResults,
+    pub(super) last_panes: LastPanes,
     partial_result_sizes: Mutex<PartialResultSizes>,
     loader: ProgramLoader,
     membership: Membership,
@@ -51,6 +53,7 @@ impl JobScope {
             ended: CancellationToken::new(),
             last_evaluations: Semaphore::new(LAST_EVALUATIONS_AT_ONCE),
             last_results: LastResults::default(),
+            last_panes: LastPanes::default(),
             partial_result_sizes: Mutex::default(),
             loader,
             membership,

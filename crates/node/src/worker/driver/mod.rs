@@ -253,6 +253,7 @@ impl WorkerDriver {
 
     /// Does the periodic work. Returns whether the job has a chunk that waits for a thread.
     pub(super) fn tick(self: &Arc<Self>, health: &Arc<Health>) -> bool {
+        self.scope.last_panes.forget_dropped();
         self.obey_halts();
         let busy_threads = self.scope.pool().busy_threads() as u32;
         self.step(|worker, now| {
