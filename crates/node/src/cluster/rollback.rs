@@ -26,11 +26,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stored::{RecordReader, encode};
-use firstlight_storage::meta::{Entry, MetaStore, Put, Version};
+use firstlight_storage::meta::{Entry, MetaStore, Put, SharedRead, Version};
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::shared::{SharedStore, Witness};
-use futures::TryFutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -85,6 +85,7 @@ pub(crate) struct RollbackDetector {
     known: Arc<Mutex<Known>>,
     /// A recovery may check thousands of writes and absences at once.
     record: Arc<FreshReads>,
+    shared_mark: Arc<SharedRead<()>>,
 }
 
 impl std::fmt::Debug for RollbackDetector {
@@ -131,6 +132,7 @@ impl RollbackDetector {
             cluster_id,
             known: Arc::default(),
             record: FreshReads::new(meta.clone(), CLUSTER_KEY),
+            shared_mark: Arc::default(),
         };
         retry_step(meta, || detector.store.check_identity().and_then(|()| detector.check())).await?;
         Ok(detector)
@@ -189,6 +191,15 @@ impl RollbackDetector {
     pub(crate) async fn mark(&self) -> Result<(), Failure> {
         let (markers, cluster) = self.check().await?;
         self.raise(&markers, cluster).await.map(drop)
+    }
+
+    /// Like [`RollbackDetector::mark`], but any mark that begins on this node after the call will do. So the many queries whose
+    /// windows close together cause two writes. One that hangs holds up the others for only a period.
+    pub(crate) async fn mark_with_others(&self) -> Result<(), Failure> {
+        tokio::select! {
+            marked = self.shared_mark.get(Duration::ZERO, self.mark()) => marked,
+            marked = sleep(HEARTBEAT_PERIOD).then(|()| self.mark()) => marked,
+        }
     }
 
     /// Like [`RollbackDetector::mark`], but waits for another's heartbeat, so that many callers cause no more writes.

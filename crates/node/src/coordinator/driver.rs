@@ -449,7 +449,8 @@ impl CoordinatorDriver {
                 );
             }
             CoordinatorAction::FindFrontier { from, rest } => {
-                let searching = self.window_driver.clone().map(|window_driver| window_driver.find_frontier(from, rest));
+                let searching =
+                    self.window_driver.clone().map(|it| it.find_frontier(from, rest, self.claim.is_followed()));
                 self.pending_actions.extend(searching.map(|it| it.map(ActionOutcome::FrontierFound).boxed()));
             }
             CoordinatorAction::Show => {

@@ -149,6 +149,12 @@ impl Claim {
         self.updates.receiver_count()
     }
 
+    /// Tells whether any client is following the job, whenever it is called.
+    pub(super) fn is_followed(&self) -> impl Fn() -> bool + use<> {
+        let updates = self.updates.downgrade();
+        move || updates.upgrade().is_some_and(|updates| updates.receiver_count() > 0)
+    }
+
     /// Records that the job's next answer is due `within` this time.
     pub(super) fn expect_refresh(&self, within: Duration) {
         let mut entries = self.registry.0.lock();

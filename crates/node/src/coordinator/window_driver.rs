@@ -59,6 +59,9 @@ const HOPS_ALLOWED: u64 = 8;
 /// This many new records are mapped without waiting for the refresh period, while their sequencers still cache them.
 const RECORDS_EAGER: u64 = 1 << 20;
 
+/// With no follower to see its open windows, a job takes new chunks this seldom, unless they close a window. Nodes still cache them.
+const UNFOLLOWED_REST: Duration = Duration::from_secs(5);
+
 /// The least time between searches, since on a stream of many partitions some partition is always advancing.
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 
@@ -82,7 +85,7 @@ pub(super) struct WindowDriver {
     continuous: Continuous,
     /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
     followed: OnceCell<(Arc<Stream>, Watches)>,
-    following_heads: OnceLock<AbortOnDropHandle<()>>,
+    following_heads: OnceLock<Arc<AbortOnDropHandle<()>>>,
     late_records: LateRecords,
     carried_state: CarriedState,
     /// When the pin next advances. A new coordinator does not wait, since it may not last for a whole period.
@@ -143,13 +146,17 @@ impl WindowDriver {
     }
 
     /// Waits for the next target frontier past `from`. New chunks are taken at once if they close a window, are part of
-    /// a backlog or hold many records. Otherwise they accumulate until `rest` has passed.
+    /// a backlog or hold many records. Otherwise they accumulate until `rest` has passed, or longer unless the job
+    /// `is_followed`.
     pub(super) async fn find_frontier(
         self: Arc<Self>,
         from: TargetFrontier,
         rest: Duration,
+        is_followed: impl Fn() -> bool,
     ) -> Result<TargetFrontier, Failure> {
-        let due_at = Instant::now() + rest;
+        let (due_at, overdue_at) = (Instant::now() + rest, Instant::now() + rest.max(UNFOLLOWED_REST));
+        // How many of the stream's records come before `from`, once a search has shown that.
+        let mut records_before = None;
         let (stream, held) = self.retry_for_ever(|| self.followed()).await?;
         let mut watches = held.lock().clone();
         loop {
@@ -162,18 +169,29 @@ impl WindowDriver {
                 held.lock().clone_from(&watches);
                 continue;
             }
-            let (next, records) = self.retry_for_ever(|| self.next_frontier(&from, &progress)).await?;
-            let (is_due, closes_window) = (Instant::now() >= due_at, next.first_open > from.first_open);
-            // Report a halted partition only after every window that can still close has been emitted.
-            if is_due && !closes_window && !next.is_behind {
-                fail_if_halted(&from, &progress)?;
-            }
-            let has_chunks = next.end.chunk_count() > from.end.chunk_count();
-            if has_chunks && (is_due || closes_window || from.is_behind || records >= RECORDS_EAGER) {
-                return Ok(next);
+            let (now, is_halted) = (Instant::now(), progress.iter().any(|it| it.halted.is_some()));
+            let is_due = now >= if is_halted || is_followed() { due_at } else { overdue_at };
+            // Every query of a stream is woken by every chunk, so the decisions are gone through only if they may be taken.
+            let decided: u64 = progress.iter().map(|it| it.position.counts.rows()).sum();
+            let watermark = progress.iter().map(|it| it.position.watermark).min().unwrap_or(MIN_TIME);
+            if is_due
+                || self.continuous.windowing.first_open_at(watermark) > from.first_open
+                || records_before.is_none_or(|before| decided >= before + RECORDS_EAGER)
+            {
+                let (next, records) = self.retry_for_ever(|| self.next_frontier(&from, &progress)).await?;
+                let closes_window = next.first_open > from.first_open;
+                // Report a halted partition only after every window that can still close has been emitted.
+                if is_due && !closes_window && !next.is_behind {
+                    fail_if_halted(&from, &progress)?;
+                }
+                let has_chunks = next.end.chunk_count() > from.end.chunk_count();
+                if has_chunks && (is_due || closes_window || from.is_behind || records >= RECORDS_EAGER) {
+                    return Ok(next);
+                }
+                records_before = (!next.is_behind && !from.is_behind).then(|| decided.saturating_sub(records));
             }
             let changed = select_all(watches.iter_mut().map(|watch| watch.changed().boxed()));
-            let _ = timeout_at(if is_due { Instant::now() + rest } else { due_at }, changed).await;
+            let _ = timeout_at(if now >= due_at { now + rest } else { due_at }, changed).await;
             sleep(POLL_PAUSE).await;
         }
     }
@@ -273,7 +291,7 @@ impl WindowDriver {
                 self.reserve_numbers(self.continuous.windows_before + last.0),
                 self.retry_for_ever(|| self.carried_state.save(last, carried)),
                 // A backup of the metadata store that lacks the decisions behind these windows could give them other rows.
-                self.retry_for_ever(|| self.rollback_detector.mark()),
+                self.retry_for_ever(|| self.rollback_detector.mark_with_others()),
             )?;
             futures::stream::iter((first.seq..=last.0).map(Ok))
                 .try_for_each_concurrent(SAVES_AT_ONCE, save_window)

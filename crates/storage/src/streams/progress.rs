@@ -123,9 +123,7 @@ impl Stream {
         Ok(view.progress.borrow().clone())
     }
 
-    /// Has etcd send this node each change of a head, until the handle is dropped. For a node that watches every partition,
-    /// that is both quicker and less work than polling.
-    pub fn follow_heads(self: &Arc<Self>) -> AbortOnDropHandle<()> {
+    pub(super) fn spawn_heads_follower(self: &Arc<Self>) -> AbortOnDropHandle<()> {
         let (stream, prefix) = (self.clone(), heads_prefix(self.id()));
         AbortOnDropHandle::new(self.stores.runtime.spawn(async move {
             let meta = &stream.stores.meta;

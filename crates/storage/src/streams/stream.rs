@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use firstlight_model::Failure;
@@ -15,6 +15,7 @@ use firstlight_model::stream::{
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::admissions::Admissions;
 use super::log::Topic;
@@ -45,6 +46,8 @@ struct Shared {
     latest: Mutex<StreamEntry>,
     /// A place for every partition that the stream could come to have.
     partitions: Vec<OnceLock<Box<PartitionState>>>,
+    /// The task that follows the partitions' heads, while any query wants that.
+    heads_follower: Mutex<Weak<AbortOnDropHandle<()>>>,
 }
 
 /// What a node knows of one partition.
@@ -61,7 +64,8 @@ pub(super) struct PartitionState {
 impl Stream {
     pub(super) fn open(entry: StreamEntry, stores: Arc<Stores>, logs: &Logs) -> Result<Stream, Failure> {
         let partitions = (0..PARTITIONS_MAX).map(|_| OnceLock::new()).collect();
-        let shared = Arc::new(Shared { latest: Mutex::new(entry.clone()), partitions });
+        let shared =
+            Arc::new(Shared { latest: Mutex::new(entry.clone()), partitions, heads_follower: Mutex::default() });
         Stream::sharing(shared, entry, stores, logs)
     }
 
@@ -198,6 +202,16 @@ impl Stream {
     /// One partition of the stream's log.
     pub fn log(&self, partition: u32) -> &Arc<dyn Log> {
         &self.state_of(partition).log
+    }
+
+    /// Has etcd send this node each change of a head, until all the handles are dropped. For a node that watches every
+    /// partition, that is both quicker and less work than polling.
+    pub fn follow_heads(self: &Arc<Self>) -> Arc<AbortOnDropHandle<()>> {
+        let mut running = self.shared.heads_follower.lock();
+        let live = running.upgrade().filter(|follower| !follower.is_finished());
+        let follower = live.unwrap_or_else(|| Arc::new(self.spawn_heads_follower()));
+        *running = Arc::downgrade(&follower);
+        follower
     }
 
     pub(super) fn state_of(&self, partition: u32) -> &PartitionState {
