@@ -59,3 +59,15 @@ def test_a_call_of_several_batches_can_be_finished_after_each_new_column(cluster
     wait_for_records(cluster, "floats", 10_000)
     counted = rows(cluster, "SELECT count(*) AS n, count(DISTINCT id) AS ids FROM floats")
     assert counted == [{"n": 10_000, "ids": 10_000}]
+
+
+@pytest.mark.parametrize("trial", range(6))
+def test_a_batch_that_is_acknowledged_just_before_new_columns_keeps_its_reply(cluster, trial):
+    """The first batch has the sequencer at work, so the second is acknowledged before its decision is stored."""
+    name, batch = f"sudden{trial}", [{"w": "x", "t": 1}]
+    create(cluster, name)
+    post(cluster.api, name, [{"t": 1}], "first")
+    assert post(cluster.api, name, batch, "key")["accepted"] == 1
+    cluster.api.json("PATCH", f"/v1/streams/{name}", {"add_columns": "w BIGINT"})
+    reply = post(cluster.api, name, batch, "key")
+    assert (reply["accepted"], reply["rejected"]) == (1, [])

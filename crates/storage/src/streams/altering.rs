@@ -39,6 +39,9 @@ impl Streams {
             definition.check().map_err(|why| Failure::Permanent(why.to_owned()))?;
             Ok((definition != entry.definition).then(|| entry.altered(definition, now)))
         };
+        if alter(&stream.entry)?.is_some_and(|next| next.definition.schema != stream.definition().schema) {
+            stream.wait_until_decided().await?;
+        }
         let stream = self.revise(stream, alter).await?;
         // Until its lease expires, a node may parse batches by the earlier columns.
         tokio::join!(stream.wait_until_adopted(), sleep(LEASE_EXPIRY)).0?;
@@ -98,6 +101,40 @@ impl Streams {
 }
 
 impl Stream {
+    /// Waits until every batch that has been acknowledged has its decision. A resend is answered by the columns of that
+    /// decision's revision, which must therefore be those that parsed the batch.
+    async fn wait_until_decided(&self) -> Result<(), Failure> {
+        if self.definition().topic.is_some() {
+            return Ok(());
+        }
+        let decided = async {
+            for partition in 0..self.partitions() {
+                let mut end = None;
+                loop {
+                    let head = self.head(partition).await?.map(|(head, _)| head);
+                    // A halted partition decides nothing more, and may have lost its log.
+                    if head.as_ref().is_some_and(|head| head.halted.is_some()) {
+                        break;
+                    }
+                    if end.is_none() {
+                        end = Some(self.log(partition).confirm_end().await?);
+                    }
+                    if Some(head.map_or(self.entry.first_position(partition), |it| it.position).offset) >= end {
+                        break;
+                    }
+                    sleep(POLL_PERIOD).await;
+                }
+            }
+            Ok(())
+        };
+        timeout(ADOPTION_TIMEOUT, decided).await.unwrap_or_else(|_| {
+            Err(Failure::Transient(format!(
+                "the stream {} has not caught up with its log, so no column was added; try again",
+                self.name()
+            )))
+        })
+    }
+
     /// Waits until every partition's sequencer has this revision or a later one, and returns their heads.
     pub(super) async fn wait_until_adopted(&self) -> Result<Vec<Head>, Failure> {
         let adopted = async {
