@@ -145,7 +145,28 @@ pub enum Draft {
     Table {
         /// The job fails as soon as one of its files is larger, rather than once it has written them all.
         part_bytes_max: u64,
+        /// What its columns' types leave unsaid.
+        #[serde(deserialize_with = "stored::since::<7, _, _>")]
+        meanings: ColumnMeanings,
     },
+}
+
+/// The meaning of each column that has one, by its name.
+pub type ColumnMeanings = BTreeMap<String, ColumnMeaning>;
+
+/// What the planner knew of a saved column from the query that made it, and cannot tell from its type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnMeaning {
+    /// The text in it that is JSON, each as a path through structs. The column's own path is empty.
+    pub json_paths: Vec<Vec<String>>,
+    /// Whether its `DECIMAL(38,0)` is a `HUGEINT`.
+    pub is_hugeint: bool,
+    /// Whether it stems from a cast to `DECIMAL`, or from a constant with a fraction.
+    pub is_written_decimal: bool,
+    /// Whether its times stem from a stream or a text file, where an offset moved a time to UTC.
+    pub has_moved_times: bool,
+    /// Whether others of those times stem from a Parquet file.
+    pub has_stored_times_too: bool,
 }
 
 /// What a job does to the catalog. It takes effect once, when the job finishes, and before any client is told so.

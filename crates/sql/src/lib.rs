@@ -71,6 +71,7 @@ use datafusion::sql::sqlparser::dialect::Dialect;
 pub use firstlight_compute::Request;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Program, Result, ResultSpill};
+use firstlight_model::saved::ColumnMeanings;
 use firstlight_model::{Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
@@ -110,6 +111,11 @@ pub fn describe(request: &Request, tables: &Tables) -> Result<Description> {
     Query::new(request, tables)
         .map(|query| Description::new(&query.plan, query.columns))
         .map_err(|error| error.pointing_into(&request.sql))
+}
+
+/// What a table that is saved from a query must remember of its columns.
+pub fn column_meanings(request: &Request, tables: &Tables) -> Result<ColumnMeanings> {
+    Query::column_meanings(request, tables).map_err(|error| error.pointing_into(&request.sql))
 }
 
 /// The Arrow schema of a planned query's result. Unlike [`load`], this reads no broadcast table and runs no subquery.

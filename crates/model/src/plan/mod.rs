@@ -98,7 +98,7 @@ impl Plan {
     /// If the job's output is to be a saved table, the most bytes that one of its files may have.
     pub fn saved_part_bytes_max(&self) -> Option<u64> {
         match self.change.as_ref()?.draft {
-            Some((_, Draft::Table { part_bytes_max })) => Some(part_bytes_max),
+            Some((_, Draft::Table { part_bytes_max, .. })) => Some(part_bytes_max),
             _ => None,
         }
     }

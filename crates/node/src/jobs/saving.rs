@@ -210,7 +210,8 @@ impl Saver<'_> {
         let Some((id, draft)) = &change.draft else { return Ok(None) };
         let (kind, bytes) = match draft {
             Draft::View(view) => (RelationKind::View, self.catalog.store_view(*id, view).await.map(|()| 0)?),
-            Draft::Table { .. } => {
+            Draft::Table { meanings, .. } => {
+                self.catalog.store_meanings(*id, meanings).await?;
                 (RelationKind::Table, Box::pin(self.catalog.index_saved(*id, TableDefinition::default())).await?.bytes)
             }
         };

@@ -11,6 +11,7 @@ use chrono::Utc;
 use firstlight_compute::budget;
 use firstlight_model::access::Viewer;
 use firstlight_model::api::{RESUBMITS_MAX, Submission};
+use firstlight_model::saved::ColumnMeanings;
 use firstlight_model::saved::Session;
 use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, SourceCheck, SqlEdition, Work, abridge, mix};
 use firstlight_programs::schema_of_commands;
@@ -376,6 +377,11 @@ impl QueryPlanner for Planner {
                     .to_owned(),
             )),
         }
+    }
+
+    async fn column_meanings(&self, user: &str, session: &Session, sql: String) -> Result<ColumnMeanings, Failure> {
+        let request = self.request(user, sql, Options::default())?;
+        Ok(self.with_tables(request, session, |request, latest| sql::column_meanings(request, &latest.tables)).await?.0)
     }
 
     async fn sources(&self, user: &str, sql: String) -> Result<(Vec<String>, Option<WindowCall>), Failure> {

@@ -8,7 +8,9 @@
 use std::sync::Arc;
 
 use firstlight_model::api::TableSummary;
-use firstlight_model::saved::{CatalogChange, Draft, Edit, IfTaken, RelationKind, SavedId, Session, View};
+use firstlight_model::saved::{
+    CatalogChange, ColumnMeanings, Draft, Edit, IfTaken, RelationKind, SavedId, Session, View,
+};
 use firstlight_model::{Failure, Options, abridge};
 use firstlight_sql::{self as sql, CatalogStatement, InnerQuery, WindowCall};
 
@@ -54,6 +56,8 @@ pub(super) trait QueryPlanner {
     ) -> Result<String, Failure>;
     /// The columns of a batch query's answer.
     async fn describe_query(&self, user: &str, session: &Session, sql: String) -> Result<sql::Description, Failure>;
+    /// What a table that is saved from a query must remember of its columns.
+    async fn column_meanings(&self, user: &str, session: &Session, sql: String) -> Result<ColumnMeanings, Failure>;
     /// The tables and views that a query names, and its `TUMBLE` or `HOP` call.
     async fn sources(&self, user: &str, sql: String) -> Result<(Vec<String>, Option<WindowCall>), Failure>;
 }
@@ -158,8 +162,9 @@ impl<P: QueryPlanner> Translator<'_, P> {
             let part_bytes_max = catalog.saved_bytes_max.checked_sub(used_bytes).filter(|&room| room > 0);
             let part_bytes_max =
                 part_bytes_max.ok_or_else(|| refusal(over_quota(self.user, catalog.saved_bytes_max)))?;
+            let meanings = self.planner.column_meanings(self.user, self.session, query.sql.clone()).await?;
             return Ok((
-                CatalogChange { draft: Some((id, Draft::Table { part_bytes_max })), ..change },
+                CatalogChange { draft: Some((id, Draft::Table { part_bytes_max, meanings })), ..change },
                 Some(query.sql),
             ));
         }
@@ -321,7 +326,7 @@ struct Creation {
 
 /// Holds each file of a new table to its share of the quota, now that the job's number of files is known.
 pub(super) fn share_quota(change: &mut CatalogChange, quota: u64, reducers: u32) {
-    if let Some((_, Draft::Table { part_bytes_max })) = &mut change.draft {
+    if let Some((_, Draft::Table { part_bytes_max, .. })) = &mut change.draft {
         *part_bytes_max = (quota.saturating_mul(SKEW_MAX) / u64::from(reducers.max(1))).min(*part_bytes_max);
     }
 }

@@ -1,7 +1,7 @@
 //! A cast of JSON reads its value: a string loses its quotes, and `null` is NULL. JSON is text with no type of its own, so
 //! each cast's operand is traced down the plan to what made it.
 //!
-//! Invariant: text that no JSON function gave is cast as it is, and a plan that calls none is left alone.
+//! Invariant: text that no JSON function gave is cast as it is, and a plan that has none is left alone.
 
 use std::collections::HashMap;
 
@@ -14,6 +14,7 @@ use super::casts::item_of;
 use super::catalog::FUNCTIONS;
 use super::correlation::has_subquery;
 use super::provenance::{self, Source};
+use crate::semantics::CatalogTable;
 use crate::semantics::rewrite::rewrite_expressions;
 
 /// The functions whose result has the type `JSON` in DuckDB.
@@ -29,13 +30,7 @@ const CARRIERS: [&str; 25] = [
 
 /// This must run before coercion, which adds casts from one type of text to another.
 pub(super) fn read_values(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let makes_json = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if MAKERS.contains(&call.name())));
-    let search = plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|expr| {
-            Ok(if expr.exists(makes_json)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-        })
-    });
-    if search? != TreeNodeRecursion::Stop {
+    if !has_json(&plan)? {
         return Ok(plan);
     }
     let read = plan.clone().transform_up_with_subqueries(|node| {
@@ -58,6 +53,35 @@ pub(super) fn read_values(plan: LogicalPlan) -> Result<LogicalPlan> {
         rewrite_expressions(node, read).map(Transformed::yes)
     });
     Ok(read?.data)
+}
+
+/// The paths, through structs, to the JSON in a column of `plan`.
+pub(super) fn paths_in(plan: &LogicalPlan, place: usize) -> Result<Vec<Vec<String>>> {
+    let (mut tracer, mut found) = (Tracer { whole: plan, known: HashMap::new() }, Vec::new());
+    let mut pending = vec![(plan.schema().field(place).data_type(), Vec::new())];
+    while let Some((data_type, path)) = pending.pop() {
+        match data_type {
+            _ if let Some(item) = item_of(data_type) => pending.push((item, path)),
+            DataType::Struct(members) => {
+                let path_to = |name: &String| Vec::from_iter(path.iter().chain([name]).cloned());
+                pending.extend(members.iter().map(|member| (member.data_type(), path_to(member.name()))));
+            }
+            _ if !data_type.is_string() && !data_type.is_nested() => {}
+            _ => found.extend(tracer.output(plan, place, &path)?.then_some(path)),
+        }
+    }
+    Ok(found)
+}
+
+/// Whether a plan makes JSON, or reads a table that was saved with some.
+pub(super) fn has_json(plan: &LogicalPlan) -> Result<bool> {
+    let makes_json = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if MAKERS.contains(&call.name())));
+    let stop_if = |is_found| Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
+    let search = plan.apply_with_subqueries(|node| match CatalogTable::of(node) {
+        Some(scan) => stop_if(scan.table.has_saved_json()),
+        None => node.apply_expressions(|expr| stop_if(expr.exists(makes_json)?)),
+    });
+    Ok(search? == TreeNodeRecursion::Stop)
 }
 
 fn is_text(data_type: &DataType) -> bool {
@@ -108,6 +132,10 @@ impl Tracer<'_> {
         sources.into_iter().try_fold(false, |is_found, source| match source {
             Source::Expression(expr) if !is_found => self.holds_json(expr, path, node),
             Source::Column(input, place) if !is_found => self.output(input, place, path),
+            // A path ends at a map, and a query's may go on into it.
+            Source::Table(_, Some(saved)) if !is_found => {
+                Ok(saved.json_paths.iter().any(|saved| saved.starts_with(path) || path.starts_with(saved)))
+            }
             _ => Ok(is_found),
         })
     }

@@ -1,7 +1,7 @@
 //! Tells a `DECIMAL(38,0)` from a `HUGEINT`, which is the same Arrow type, in the argument of a percentile or of `//`.
 //!
 //! The median of integers is a double, and keeps its half. That of decimals is a decimal, and keeps all its digits. A value
-//! is a decimal if it stems from one: a table's column, a cast to `DECIMAL` or a constant with a fraction.
+//! is a decimal if it stems from one: a table's column that was not saved as a `HUGEINT`, a cast to `DECIMAL` or a constant with a fraction.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub(super) fn list_of_hugeints(written: &ast::DataType) -> Option<FieldRef> {
     Some(Arc::new(Field::new(WRITTEN_WHOLE, DataType::new_list(item, true), true)))
 }
 
-/// Makes `//` divide as floats what the query itself casts to `DECIMAL(38,0)`. A table's column of that type may be a saved
+/// Makes `//` divide as floats what the query itself casts to `DECIMAL(38,0)`. A file's column of that type may be a
 /// `HUGEINT`, and is divided as one. This must run before any coercion adds its casts.
 pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<LogicalPlan> {
     let kept = plan.transform_up_with_subqueries(|node| {
@@ -85,13 +85,25 @@ pub(super) fn keep_digits(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(kept?.data)
 }
 
+/// Whether a column of `plan` has `HUGEINT`s, and whether the query itself has made it a decimal.
+pub(super) fn kind_of(plan: &LogicalPlan, place: usize) -> Result<(bool, bool)> {
+    if !may_hold_decimals(plan.schema().field(place).data_type()) {
+        return Ok((false, false));
+    }
+    let is_decimal = |counts_tables| is_decimal(Source::Column(plan, place), plan, counts_tables);
+    Ok((!is_decimal(true)?, is_decimal(false)?))
+}
+
 /// Searches depth-first for a decimal among all that gives its type to a value of `node`.
 fn is_decimal<'a>(value: Source<'a>, node: &'a LogicalPlan, counts_tables: bool) -> Result<bool> {
     let (mut pending, mut seen) = (vec![(value, node)], HashSet::new());
     while let Some((source, node)) = pending.pop() {
         let (found, owner) = match source {
-            Source::Table(_) if counts_tables => return Ok(true),
-            Source::Table(_) => continue,
+            Source::Table(_, Some(saved)) if saved.is_hugeint => continue,
+            Source::Table(_, saved) if counts_tables || saved.is_some_and(|it| it.is_written_decimal) => {
+                return Ok(true);
+            }
+            Source::Table(..) => continue,
             Source::Column(input, place) => {
                 let is_new = seen.insert((std::ptr::from_ref(input), place));
                 if !is_new || !may_hold_decimals(input.schema().field(place).data_type()) {

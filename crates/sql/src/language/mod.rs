@@ -111,6 +111,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Request;
 use firstlight_model::api::Column;
+use firstlight_model::saved::{ColumnMeaning, ColumnMeanings};
 use firstlight_model::{Plan, SqlEdition, abridge};
 use firstlight_storage::tables::sql_type_name;
 
@@ -196,10 +197,32 @@ impl Query {
         Ok(Some(planned(own)?) != planned(Environment { edition: SqlEdition::LATEST, ..own }).ok())
     }
 
-    fn of(
+    /// The meanings of a new query's columns, as its own casts and comparisons would find them.
+    pub(super) fn column_meanings(request: &Request, tables: &Tables) -> Result<ColumnMeanings> {
+        let environment = Environment::new(request.edition, request.submitted, &request.options);
+        let syntax = Syntax::new(&request.sql, environment.edition, environment.zone.is_some())?;
+        let Query { plan, columns, .. } = Query::by_rules(syntax, environment, tables, rules::resolve_marks)?;
+        let (mut meanings, has_json) = (ColumnMeanings::new(), json_casts::has_json(&plan)?);
+        for (place, column) in columns.into_iter().enumerate() {
+            let (is_hugeint, is_written_decimal) = long_decimals::kind_of(&plan, place)?;
+            let (has_moved_times, has_stored_times_too) = offsets::origins_of(&plan, place)?;
+            let json_paths = if has_json { json_casts::paths_in(&plan, place)? } else { Vec::new() };
+            let meaning =
+                ColumnMeaning { json_paths, is_hugeint, is_written_decimal, has_moved_times, has_stored_times_too };
+            meanings.extend((meaning != ColumnMeaning::default()).then_some((column.name, meaning)));
+        }
+        Ok(meanings)
+    }
+
+    fn of(syntax: Syntax, environment: Environment, tables: &Tables) -> Result<Query> {
+        Query::by_rules(syntax, environment, tables, rules::apply)
+    }
+
+    fn by_rules(
         Syntax { mut statement, mentioned, mut spellings, aliases, folded_fields, words, window_call }: Syntax,
         environment: Environment,
         tables: &Tables,
+        rewrite: rules::Rewrite,
     ) -> Result<Query> {
         let catalog = Catalog::new(&mentioned, tables, environment.edition)?;
         catalog.refuse_second_spellings(&words)?;
@@ -213,7 +236,7 @@ impl Query {
         }
         let bound = binder::plan(statement, &aliases, &catalog)?;
         text_order::check(&bound, tables)?;
-        let plan = rules::apply(bound, environment, &folded_fields)?;
+        let plan = rewrite(bound, environment, &folded_fields)?;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());

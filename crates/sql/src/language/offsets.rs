@@ -89,7 +89,7 @@ pub(super) fn read_like_records(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn has_moved_times(plan: &LogicalPlan) -> Result<bool> {
     let mut is_found = false;
     plan.apply_with_subqueries(|node| {
-        is_found |= CatalogTable::of(node).is_some_and(is_read_from_text);
+        is_found |= CatalogTable::of(node).is_some_and(|it| is_read_from_text(it) || has_saved_moved_times(it));
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(is_found)
@@ -243,13 +243,26 @@ impl<'a> Origins<'a> {
 
     fn trace_source(&mut self, source: Source<'_>, node: &LogicalPlan) -> Result<()> {
         match source {
-            Source::Table(table) if is_read_from_text(table) => self.moved = true,
-            Source::Table(_) => self.stored = true,
+            Source::Table(_, Some(saved)) if saved.has_moved_times => {
+                self.moved = true;
+                self.stored |= saved.has_stored_times_too;
+            }
+            Source::Table(table, _) if is_read_from_text(table) => self.moved = true,
+            Source::Table(..) => self.stored = true,
             Source::Expression(expr) => self.trace(expr, node)?,
             Source::Column(input, place) => self.trace_output(input, place)?,
         }
         Ok(())
     }
+}
+
+/// Whether a column of `plan` has times that an offset may have moved, and whether it then has others too.
+pub(super) fn origins_of(plan: &LogicalPlan, place: usize) -> Result<(bool, bool)> {
+    let mut origins = Origins::new(plan);
+    if has_local_times(plan.schema().field(place).data_type()) {
+        origins.trace_output(plan, place)?;
+    }
+    Ok((origins.moved, origins.moved && origins.stored))
 }
 
 fn has_local_times(data_type: &DataType) -> bool {
@@ -263,4 +276,8 @@ fn has_local_times(data_type: &DataType) -> bool {
 fn is_read_from_text(CatalogTable { name, table, schema }: &CatalogTable) -> bool {
     let is_stream = name == WINDOWED || schema.column_with_name(TIMING_COLUMN).is_some();
     is_stream || table.format() != Format::Parquet
+}
+
+fn has_saved_moved_times(CatalogTable { table, schema, .. }: &CatalogTable) -> bool {
+    (0..schema.fields().len()).any(|place| table.meaning_of(place).is_some_and(|it| it.has_moved_times))
 }

@@ -3,13 +3,14 @@
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use firstlight_model::saved::ColumnMeaning;
 
 use crate::semantics::CatalogTable;
 
 /// Where a node gets the values of one of its columns.
 pub(super) enum Source<'a> {
-    /// The table that it scans.
-    Table(&'a CatalogTable),
+    /// The table that it scans, and the column's meaning if the table was saved with one.
+    Table(&'a CatalogTable, Option<&'a ColumnMeaning>),
     /// An expression over its inputs.
     Expression(&'a Expr),
     /// The column at this position of a node beneath it.
@@ -20,7 +21,10 @@ pub(super) enum Source<'a> {
 pub(super) fn sources(node: &LogicalPlan, place: usize) -> Result<Vec<Source<'_>>> {
     let inputs = node.inputs();
     Ok(match node {
-        _ if let Some(table) = CatalogTable::of(node) => vec![Source::Table(table)],
+        _ if let Some(table) = CatalogTable::of(node) => {
+            let place = table.schema.index_of(node.schema().field(place).name()).ok();
+            vec![Source::Table(table, place.and_then(|place| table.table.meaning_of(place)))]
+        }
         LogicalPlan::Projection(projection) => vec![Source::Expression(&projection.expr[place])],
         LogicalPlan::Values(values) => values.values.iter().map(|row| Source::Expression(&row[place])).collect(),
         LogicalPlan::Aggregate(aggregate) => {

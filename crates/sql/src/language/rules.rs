@@ -56,9 +56,11 @@ struct Context<'a> {
 
 type Rule = fn(LogicalPlan, &Context<'_>) -> Result<LogicalPlan>;
 
-/// Each rule, after the first edition that has it.
-const RULES: &[(SqlEdition, Rule)] = &[
-    // The marks that the syntax has left in the plan.
+/// A series of rules, as [`apply`] is.
+pub(super) type Rewrite = fn(LogicalPlan, Environment, &HashSet<String>) -> Result<LogicalPlan>;
+
+/// The rules for the marks that the syntax has left in the plan, each after the first edition that has it.
+const MARKS: &[(SqlEdition, Rule)] = &[
     (Second, |plan, it| group_by_all::resolve(plan, it.environment.edition)),
     (Second, |plan, _| long_decimals::keep_digits(plan)),
     (Third, |plan, _| long_decimals::keep_fractions(plan)),
@@ -66,6 +68,10 @@ const RULES: &[(SqlEdition, Rule)] = &[
     (First, |plan, it| asof::into_range_joins(plan, &it.names)),
     (Second, |plan, it| table_functions::unnest_in_place(plan, &it.names)),
     (First, |plan, _| json_casts::read_values(plan)),
+];
+
+/// The rules that follow those.
+const RULES: &[(SqlEdition, Rule)] = &[
     // Names and subqueries.
     (First, |plan, _| set_operations::number(plan)),
     (First, |plan, it| correlation::below_their_nodes(plan, &it.names)),
@@ -120,8 +126,26 @@ pub(super) fn apply(
     environment: Environment,
     folded_fields: &HashSet<String>,
 ) -> Result<LogicalPlan> {
+    run(MARKS.iter().chain(RULES), plan, environment, folded_fields)
+}
+
+/// Runs only the rules that come before any coercion, so that the casts in the plan are still the query's own.
+pub(super) fn resolve_marks(
+    plan: LogicalPlan,
+    environment: Environment,
+    folded_fields: &HashSet<String>,
+) -> Result<LogicalPlan> {
+    run(MARKS.iter(), plan, environment, folded_fields)
+}
+
+fn run<'a>(
+    rules: impl Iterator<Item = &'a (SqlEdition, Rule)>,
+    plan: LogicalPlan,
+    environment: Environment,
+    folded_fields: &HashSet<String>,
+) -> Result<LogicalPlan> {
     let context = Context { environment, names: Names::new(environment.edition), folded_fields };
-    let mut rules = RULES.iter().filter(|(since, _)| *since <= environment.edition);
+    let mut rules = rules.filter(|(since, _)| *since <= environment.edition);
     rules.try_fold(plan, |plan, (_, rule)| rule(plan, &context))
 }
 

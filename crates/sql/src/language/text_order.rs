@@ -139,7 +139,7 @@ impl Tracer {
                 self.trace_sources(sources(input, place)?, (input, place), usage, members)
             }
             Source::Column(..) => Ok(()),
-            Source::Table(scan) => match scan.table.unordered_text(place, members) {
+            Source::Table(scan, _) => match scan.table.unordered_text(place, members) {
                 Some(text) if usage == Use::Order || text.is_unseen => {
                     let name = members.iter().fold(scan.schema.field(place).name().clone(), |all, it| all + "." + it);
                     plan_err!(

@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::api::TableDefinition;
+use firstlight_model::saved::ColumnMeanings;
+use firstlight_model::stored;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -28,6 +30,8 @@ pub struct FileList {
     pub(super) files: BTreeMap<String, Arc<ListedFile>>,
     /// Whether the table was saved in a format that had no lists.
     pub(super) is_sealed_late: bool,
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    pub(super) meanings: ColumnMeanings,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
+use firstlight_model::saved::{ColumnMeaning, ColumnMeanings};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file_list::{FileList, ListedFile};
@@ -35,6 +36,7 @@ impl FileList {
         store: &SharedStore,
         key: String,
         reading: TableDefinition,
+        meanings: ColumnMeanings,
         former: Option<&Table>,
         success_marker: &[u8],
     ) -> Result<FileList, Failure> {
@@ -75,7 +77,7 @@ impl FileList {
                 store.location_of(&key)
             )));
         }
-        Ok(FileList { key, definition, first_folder, files, is_sealed_late: former.is_some() })
+        Ok(FileList { key, definition, first_folder, files, is_sealed_late: former.is_some(), meanings })
     }
 
     /// Indexes the listed files. The `former` index that they were sealed from is kept if it is still good, so that sealing
@@ -115,6 +117,16 @@ impl Table {
     /// The list of its files, if it is a saved table.
     pub fn file_list(&self) -> Option<&Arc<FileList>> {
         self.index.layout.folder.file_list.as_ref()
+    }
+
+    /// What the type of the column at `place` leaves unsaid, if it was saved from a query.
+    pub fn meaning_of(&self, place: usize) -> Option<&ColumnMeaning> {
+        self.file_list()?.meanings.get(self.schema().fields().get(place)?.name())
+    }
+
+    /// Whether it was saved from a query, and has JSON.
+    pub fn has_saved_json(&self) -> bool {
+        self.file_list().is_some_and(|list| list.meanings.values().any(|it| !it.json_paths.is_empty()))
     }
 
     /// What was assumed in reading its text, as warnings.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::api::{SampleOptions, SampleState, TableDefinition, TableSummary};
-use firstlight_model::saved::{RelationKind, SAVED, SavedId};
+use firstlight_model::saved::{ColumnMeanings, RelationKind, SAVED, SavedId};
 use firstlight_model::stored::{decode, encode};
 use firstlight_model::{Failure, TableVersion};
 use firstlight_storage::meta::Put;
@@ -49,6 +49,11 @@ impl Catalog {
             Some(entry) => Ok(entry.source.warnings.iter().filter(|it| it.ends_with(WHEN_SAVED)).cloned().collect()),
             None => self.store.get(&caveats_key(id)).await?.map_or(Ok(Vec::new()), |stored| decode(&stored)),
         }
+    }
+
+    /// Keeps with a new table what its columns' types leave unsaid. Its list of files takes that in.
+    pub(crate) async fn store_meanings(&self, id: SavedId, meanings: &ColumnMeanings) -> Result<(), Failure> {
+        if meanings.is_empty() { Ok(()) } else { self.store.put(&meanings_key(id), encode(meanings)).await }
     }
 
     /// Seals and indexes the files of a new table, unless that has been done. `reading` says how to read them.
@@ -206,10 +211,13 @@ impl Catalog {
             None => self.store.get_file(&format!("{}/_SUCCESS", id.rows_key())).await?,
             Some(_) => Bytes::new(),
         };
+        let is_sealed = is_stored || index.as_ref().is_some_and(|it| it.file_list().is_some());
+        let meanings = if is_sealed { None } else { self.store.get(&meanings_key(id)).await? };
+        let meanings = meanings.map(|stored| decode(&stored)).transpose()?.unwrap_or_default();
         let indexed = run_blocking(move || {
             let list = match stored.or_else(|| index.as_ref()?.file_list().cloned()) {
                 Some(list) => list,
-                None => Arc::new(FileList::seal(&store, id.rows_key(), reading, index.as_deref(), &marker)?),
+                None => Arc::new(FileList::seal(&store, id.rows_key(), reading, meanings, index.as_deref(), &marker)?),
             };
             Ok((list.index(&store, index.as_deref())?, list))
         });
@@ -276,6 +284,10 @@ impl Catalog {
 
 fn caveats_key(id: SavedId) -> String {
     format!("{SAVED}/{id}/caveats")
+}
+
+fn meanings_key(id: SavedId) -> String {
+    format!("{SAVED}/{id}/meanings")
 }
 
 pub(super) fn list_key(id: SavedId) -> String {
