@@ -65,6 +65,11 @@ def version_of_a_twin(api: Api, path: str, options: dict) -> str:
     return twin["source"]["version"]
 
 
+def version_after_a_query(api: Api, name: str) -> str:
+    answer(api, f"SELECT count(*) FROM {name}")
+    return api.json("GET", f"/v1/tables/{name}")["source"]["version"]
+
+
 def check_tables(api: Api, told: dict, sampled_again: str | None, indexed_again: dict = INDEXED_AGAIN) -> None:
     added = {table["name"]: table for table in told["tables"] if not table["name"].startswith(("scans", "pings"))}
     for name in added.keys() - {sampled_again}:
@@ -73,6 +78,10 @@ def check_tables(api: Api, told: dict, sampled_again: str | None, indexed_again:
             source["version"] = version_of_a_twin(api, added[name]["path"], indexed_again[name])
             # A query waits for the new index.
             answer(api, f"SELECT count(*) FROM {name}")
+        elif added[name]["format"] == "parquet" and "version" in source:
+            # Its bounds are read again, once. Its blocks and its sample must stay.
+            del source["version"]
+            assert len({version_after_a_query(api, name) for _ in range(2)}) == 1
         assert_has_all_of(api.json("GET", f"/v1/tables/{name}"), added[name])
     for name in ("parquet_parcels", "csv_parcels"):
         assert answer(api, TOTALS.format(name)) == [{"n": ROWS, "kg": sum(n * n % 31 for n in range(ROWS))}]

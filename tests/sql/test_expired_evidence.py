@@ -56,3 +56,25 @@ def test_a_file_that_is_converted_in_place_has_its_new_notation(tmp_path):
         nodes.firstlight.run("table", "add", "charges", folder, sample="off", cluster=api.url)
         (write(tmp_path / "converted", a="kg;eur\n2.5;1.250\n") / "a.csv").rename(folder / "a.csv")
         assert answer(api, "SELECT eur FROM charges") == [{"eur": 1.25}]
+
+
+def rewritten(tmp_path: Path, before: str, after: str) -> list[dict] | str:
+    """What the column `v` has once its only file has been replaced by another of the same size."""
+    assert len(before) == len(after)
+    folder = write(tmp_path / "charges", a=before)
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a")
+        nodes.firstlight.run("table", "add", "charges", folder, sample="off", cluster=api.url)
+        (write(tmp_path / "next", a=after) / "a.csv").rename(folder / "a.csv")
+        return answer(api, "SELECT v FROM charges ORDER BY k")
+
+
+@pytest.mark.parametrize("delimiter", ";,")
+def test_a_rewrite_of_the_same_size_forgets_the_decimal_comma(tmp_path, delimiter):
+    rows = rewritten(tmp_path, "k;v\na;12,50\nb;13,25\n", "k;v\na;1.250\nb;2.500\n".replace(";", delimiter))
+    assert rows == [{"v": 1.25}, {"v": 2.5}]
+
+
+def test_a_rewrite_of_the_same_size_forgets_the_order_of_dates(tmp_path):
+    refusal = rewritten(tmp_path, "k,v\na,25/01/2026\n", "k,v\na,02/01/2026\n")
+    assert "--date-format" in refusal, refusal

@@ -18,7 +18,7 @@ use super::refresh::PreviousIndex;
 use super::{Format, parquet, parse_schema, partitions, text};
 
 /// Indexes the listed files. Without a `format`, it is inferred from their names. A `previous` index must have been
-/// built from the same definition. If it is outdated, only its notations are used.
+/// built from the same definition. If it is outdated, only its notations and blocks are used.
 pub fn index(
     previous: Option<&Index>,
     definition: &TableDefinition,
@@ -27,6 +27,7 @@ pub fn index(
     sizes: BlockSizes,
 ) -> Result<Index, Failure> {
     let path = &definition.path;
+    let rechecked = previous.filter(|it| it.has_only_outdated_statistics()).map(PreviousIndex::new);
     let (former, previous) = (previous, previous.filter(|it| !it.layout.is_outdated).map(PreviousIndex::new));
     let declared = match &folder.log_schema {
         Some(logged) => Some(logged.to_schema()?),
@@ -50,6 +51,7 @@ pub fn index(
         sizes,
         former: former.map(|it| &it.layout).filter(|it| it.format == format),
         previous: previous.as_ref(),
+        rechecked: rechecked.as_ref(),
     };
     let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids, mut mixed_zones, unordered_text } =
         match format {
@@ -78,12 +80,14 @@ pub fn index(
     }
 
     let schema = Arc::new(Schema::new(fields));
+    let start_digests = Some(text::start_digests(&listing, &dialects)?);
     let refresh_info = RefreshInfo {
+        start_digests,
         reading_rules: READING_RULES,
         schema_ids,
         mixed_zones,
         unordered_text,
-        numbering: previous.map(|previous| previous.numbering(&files, &inspected_files)).unwrap_or_default(),
+        numbering: previous.or(rechecked).map(|it| it.numbering(&files, &inspected_files)).unwrap_or_default(),
         statistics_rules: parquet::STATISTICS_RULES,
         ..RefreshInfo::default()
     };

@@ -141,6 +141,11 @@ pub struct Dialects {
 }
 
 impl Dialects {
+    /// The notation of every column of every file.
+    pub fn notations(&self) -> impl Iterator<Item = &Notation> {
+        self.distinct.iter().flat_map(|dialect| &dialect.style).flat_map(|style| &style.notations)
+    }
+
     pub fn has_quoting(&self, quoting: CsvQuoting) -> bool {
         self.distinct.iter().any(|dialect| dialect.csv.is_some_and(|csv| csv.quoting == quoting))
     }

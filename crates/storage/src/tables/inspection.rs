@@ -45,6 +45,9 @@ pub struct TableFiles<'a> {
     pub former: Option<&'a super::index::Layout>,
     /// The table's previous index, if this is a refresh.
     pub previous: Option<&'a PreviousIndex<'a>>,
+    /// The previous index instead, if only its statistics are outdated. Its files keep their blocks, by which lists of ids and
+    /// caches name rows, and its columns keep their types.
+    pub rechecked: Option<&'a PreviousIndex<'a>>,
 }
 
 impl TableFiles<'_> {

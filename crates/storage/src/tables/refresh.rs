@@ -101,6 +101,7 @@ pub fn with_lost_files(mut index: Index, previous: &Index, lost: &[FileEntry]) -
     index.layout.dialects = dialects.into_iter().collect();
     index.layout.refresh_info.schema_ids = schema_ids;
     index.layout.refresh_info.lost_files = lost_files;
+    index.layout.refresh_info.start_digests.get_or_insert_default().inherit(&previous.layout, lost);
     index.schema = schema;
     Ok(index)
 }

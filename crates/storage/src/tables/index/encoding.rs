@@ -91,7 +91,8 @@ impl IndexRoot {
         let parts = listed.iter().map(|id| parts.get(id).cloned().ok_or_else(|| damaged("it lacks a part")));
         let layout = &mut index.layout;
         layout.files = IndexedFiles::new(parts.collect::<Result<_, _>>()?);
-        layout.is_outdated |= layout.has_unchecked_statistics() || layout.has_unchecked_text();
+        layout.is_outdated |=
+            layout.has_unchecked_statistics() || layout.has_unchecked_text() || layout.lacks_start_digests();
         index.layout.is_outdated |= index.reading_rules().is_some_and(|edition| edition < READING_RULES);
         Ok((index, version))
     }

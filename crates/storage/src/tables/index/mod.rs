@@ -36,7 +36,7 @@ use super::dialect::Dialects;
 use super::files::{FileEntry, Folder};
 use super::parquet::{MixedZones, STATISTICS_RULES};
 use super::source::Compaction;
-use super::text::UnorderedText;
+use super::text::{StartDigests, UnorderedText, needs_start_digests};
 
 /// Everything that is known about a table without reading its files.
 pub struct Index {
@@ -92,10 +92,26 @@ impl Layout {
         matches!(self.format, Format::Csv | Format::JsonLines) && self.refresh_info.reading_rules == 0
     }
 
+    /// Whether it could not tell a restored file, which keeps its notation, from a rewritten one.
+    pub fn lacks_start_digests(&self) -> bool {
+        self.refresh_info.start_digests.is_none()
+            && self.definition.schema.is_none()
+            && needs_start_digests(&self.folder, &self.dialects)
+    }
+
     /// Whether the index may hold statistics of users' Parquet files that today's rules would drop.
     pub fn has_unchecked_statistics(&self) -> bool {
         let has_users_files = !self.folder.is_managed() && self.files.len() > 0;
         self.format == Format::Parquet && has_users_files && self.refresh_info.statistics_rules < STATISTICS_RULES
+    }
+}
+
+impl Index {
+    /// Whether it differs from a new index of its files only in believing the bounds of unknown writers.
+    pub fn has_only_outdated_statistics(&self) -> bool {
+        self.layout.has_unchecked_statistics()
+            && self.layout.refresh_info.statistics_rules > 0
+            && self.reading_rules().is_none_or(|edition| edition >= READING_RULES)
     }
 }
 
@@ -125,6 +141,9 @@ pub struct RefreshInfo {
     /// The text that may be amounts or times.
     #[serde(deserialize_with = "stored::since::<6, _, _>")]
     pub unordered_text: Vec<UnorderedText>,
+    /// What tells a restored text file from a rewritten one. `None` before format 7.
+    #[serde(deserialize_with = "stored::since::<7, _, _>")]
+    pub start_digests: Option<StartDigests>,
 }
 
 impl RefreshInfo {

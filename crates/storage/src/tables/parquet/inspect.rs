@@ -1,6 +1,7 @@
 //! Inspects Parquet files from their footers: splits them into blocks, and unifies their schemas.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
@@ -12,7 +13,7 @@ use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::errors::ParquetError;
 
 use super::nans::{self, Nans, ReadBudget};
-use super::splitting::Splitting;
+use super::splitting::{Splitting, split_as};
 use super::{as_text, bounds, footer, guarded, mixed_zones};
 use crate::tables::ColumnStatistics;
 use crate::tables::column_names::{find_field, folded, same_name};
@@ -31,7 +32,7 @@ const BATCH_FILES_MAX: usize = 32;
 type FileWithSchema = (Fields, InspectedFile);
 
 pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
-    inspect_after(listing.previous.map(|previous| previous.index.schema.fields()), listing)
+    inspect_after(listing.previous.or(listing.rechecked).map(|previous| previous.index.schema.fields()), listing)
 }
 
 /// `before` has the columns of the table's previous version, if there is one.
@@ -152,14 +153,19 @@ fn inspect_entry(listing: &TableFiles, entry: &FileEntry, budget: &ReadBudget) -
         transactional::check_footer(&listing.folder.path_of(entry), footer.metadata().file_metadata())?;
     }
     let nans = guarded(&file, || Ok(nans::find(&file, || listing.folder.open(entry), footer.metadata(), budget)))?;
-    guarded(&file, || inspect_file(entry, listing.declared, &footer, splitting, &nans))
+    let earlier = listing.rechecked.and_then(|index| index.find(entry)).map(|file| file.blocks());
+    let split = |group, rows| match &earlier {
+        Some(blocks) => split_as(blocks, rows),
+        None => splitting.split(footer.metadata(), group, rows).collect(),
+    };
+    guarded(&file, || inspect_file(entry, listing.declared, &footer, &split, &nans))
 }
 
 fn inspect_file(
     entry: &FileEntry,
     declared: Option<&Schema>,
     footer: &ArrowReaderMetadata,
-    splitting: Splitting,
+    split: &dyn Fn(usize, Range<u64>) -> Vec<Range<u64>>,
     nans: &Nans,
 ) -> Result<FileWithSchema, ParquetError> {
     let metadata = footer.metadata();
@@ -168,7 +174,7 @@ fn inspect_file(
     let mut first_row = 0;
     for group in 0..metadata.num_row_groups() {
         let rows = metadata.row_group_num_rows(group)? as u64;
-        let parts = splitting.split(metadata, group, first_row..first_row + rows);
+        let parts = split(group, first_row..first_row + rows).into_iter();
         let live = parts.map(|rows| rows.start..rows.start + entry.live_count(rows));
         for block in live.filter(|rows| !rows.is_empty()) {
             groups_of_blocks.push((group, block.end - block.start));

@@ -56,6 +56,13 @@ impl Splitting {
     }
 }
 
+/// Divides the `rows` of a row group where its file's earlier `blocks` began.
+pub(super) fn split_as(blocks: &[Range<u64>], rows: Range<u64>) -> Vec<Range<u64>> {
+    let later = blocks[blocks.partition_point(|block| block.start <= rows.start)..].iter().map(|block| block.start);
+    let ends = later.take_while(|&start| start < rows.end).chain([rows.end]);
+    ends.scan(rows.start, |start, end| Some(std::mem::replace(start, end)..end)).collect()
+}
+
 fn parts_of_size(group: &RowGroupMetaData, block_rows: u64) -> u64 {
     let bytes = group.columns().iter().map(footer::decoded_bytes).fold(0, u64::saturating_add);
     (group.num_rows() as u64 / block_rows).max(bytes / BLOCK_BYTES)

@@ -7,7 +7,7 @@ use parquet::basic::{ConvertedType, Encoding, Type};
 use parquet::file::metadata::ColumnChunkMetaData;
 
 /// The edition of the rules here and in `bounds.rs`. An index that was built under an earlier one is rebuilt.
-pub const STATISTICS_RULES: u32 = 1;
+pub const STATISTICS_RULES: u32 = 2;
 
 /// The library that wrote a file.
 pub struct Writer<'a> {

@@ -143,6 +143,27 @@ fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
 }
 
 #[test]
+fn an_index_that_believed_unknown_writers_gets_new_bounds_and_keeps_its_blocks() {
+    let fixture = Fixture::new();
+    write_day(&fixture, 5);
+    let mut index = Arc::into_inner(Table::from_bytes(&fixture.index().to_bytes()).unwrap().index).unwrap();
+    index.layout.refresh_info.statistics_rules = 1;
+    let blocks = vec![0..1, 1..3];
+    let wrong = ColumnStatistics::constant(&integers([-1, -1]), [Some(1), Some(2)].into_iter()).unwrap();
+    let inspected = InspectedFile::new(blocks.clone(), [("n".into(), wrong)].into());
+    let files = [index.layout.files[0].clone()];
+    index.layout.files = IndexedFiles::cut(Format::Parquet, index.schema.fields(), &files, &[inspected]).unwrap();
+    let old = Table::from_bytes(&Table::of(index).to_bytes()).unwrap();
+    assert!(old.is_outdated());
+
+    let (new, fresh) = (refreshed(&fixture, &old), fixture.index());
+    assert!(!new.is_outdated());
+    assert_eq!(Vec::from_iter(new.index.layout.files.blocks_of(0).1.iter()), blocks);
+    assert_eq!(&new.zone_statistics(0).max.slice(1, 1), &fresh.zone_statistics(0).max.slice(0, 1));
+    assert_eq!(rows(&new), rows(&fresh));
+}
+
+#[test]
 fn an_outdated_index_of_text_passes_on_its_notations_and_its_types() {
     let fixture = Fixture::new();
     let evidence = fixture.write("a.csv", "id;eur\n1;1.234,5\n");

@@ -3,24 +3,34 @@
 
 use std::collections::{HashMap, HashSet};
 
+use firstlight_model::Failure;
+
 use super::evidence::Evidence;
+use super::start_digests::is_rewritten;
 use crate::tables::column_names::folded;
 use crate::tables::dialect::{Conventions, Dialect, Notation};
-use crate::tables::inspection::TableFiles;
+use crate::tables::inspection::{TableFiles, in_parallel};
 
 /// The notation of each column, by its folded name.
 ///
-/// A file that has only its path and size left may have been restored, or else rewritten. Such files count unless any value
-/// contradicts how they were read.
-pub fn earlier_notations(listing: &TableFiles, columns: &[(String, Evidence)]) -> HashMap<String, Notation> {
-    let Some(former) = listing.former else { return HashMap::new() };
+/// A file that has only its path, its size and its first bytes left has probably been restored. Such files count unless any
+/// value contradicts how they were read.
+pub fn earlier_notations(
+    listing: &TableFiles,
+    columns: &[(String, Evidence)],
+) -> Result<HashMap<String, Notation>, Failure> {
+    let Some(former) = listing.former else { return Ok(HashMap::new()) };
     let listed: HashMap<_, _> = listing.files.iter().map(|file| ((&file.path, file.size_bytes), file)).collect();
-    let (mut unchanged, mut touched) = (HashSet::new(), HashSet::new());
+    let (mut unchanged, mut touched) = (HashSet::new(), Vec::new());
     for (entry, file) in former.files.iter().zip(0..) {
-        if let Some(&now) = listed.get(&(&entry.path, entry.size_bytes)) {
-            if now == entry { &mut unchanged } else { &mut touched }.insert(former.dialects.of(file));
+        match listed.get(&(&entry.path, entry.size_bytes)) {
+            Some(&now) if now == entry => _ = unchanged.insert(former.dialects.of(file)),
+            Some(&now) => touched.push((now, former.dialects.of(file))),
+            None => {}
         }
     }
+    let restored = |&(now, dialect): &_| Ok((!is_rewritten(former, listing.folder, now)?).then_some(dialect));
+    let touched = in_parallel(&touched, restored)?.into_iter().flatten().collect();
     let (mut notations, touched) = (notations_of(unchanged), notations_of(touched));
     let touched = columns.iter().filter_map(|(name, evidence)| Some((name, evidence, *touched.get(&folded(name))?)));
     let kept = touched.map(|(name, evidence, earlier)| {
@@ -35,7 +45,7 @@ pub fn earlier_notations(listing: &TableFiles, columns: &[(String, Evidence)]) -
     for (name, notation) in kept.collect::<Option<Vec<_>>>().unwrap_or_default() {
         *notations.entry(name).or_default() &= notation;
     }
-    notations
+    Ok(notations)
 }
 
 fn unless_contradicted(earlier: Conventions, mut shown: Conventions) -> Option<Conventions> {

@@ -109,7 +109,7 @@ fn infer_columns(
         names.for_each(|name| *name = inferred.spelling(name).to_owned());
     }
     let columns = inferred.unified();
-    let earlier = earlier_notations(listing, &columns);
+    let earlier = earlier_notations(listing, &columns)?;
     let usual_mark = usual_decimal_mark(&columns, files, given);
     let (mut fields, mut notations) = (Vec::new(), HashMap::new());
     for (name, evidence) in columns {

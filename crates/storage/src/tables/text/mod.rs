@@ -36,6 +36,7 @@ mod rereading;
 mod spelling;
 mod split;
 mod sql_forms;
+mod start_digests;
 mod survey;
 mod syntax;
 mod time_forms;
@@ -50,6 +51,7 @@ pub use self::inspect::inspect;
 pub use self::json_columns::JsonColumns;
 pub use self::rereading::reread_file;
 pub use self::sql_forms::parse_integer;
+pub use self::start_digests::{StartDigests, needs_start_digests, start_digests};
 pub use self::time_patterns::TimeReading;
 pub use self::unordered::UnorderedText;
 

@@ -154,9 +154,9 @@ impl LogSource {
         let state = second_log.as_ref().map_or(state, |second| second.state_with(state));
         let previous = previous.filter(|previous| {
             let has_same_columns = previous.index.layout.folder.log_schema.as_ref() == Some(&root.schema);
-            has_same_columns && previous.definition().reads_like(&self.definition) && !previous.is_outdated()
+            has_same_columns && previous.definition().reads_like(&self.definition)
         });
-        let entries = root.entries(files, &*deletes, previous)?;
+        let entries = root.entries(files, &*deletes, previous.filter(|it| !it.is_outdated()))?;
         if let Some(second_log) = second_log.filter(|_| !is_mirrored) {
             second_log.check_agrees(&entries)?;
         }
