@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 78 | 2 |
-| Wrong answers | 332 | 14 |
+| Wrong answers | 336 | 10 |
 | Crashes and hangs | 78 | 16 |
 | Security | 30 | 3 |
-| Other broken promises | 187 | 62 |
-| **All** | 705 | 97 |
+| Other broken promises | 187 | 63 |
+| **All** | 709 | 94 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -233,7 +233,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A new cluster inherits dropped tables or a stranger's, or misses its own](saved-inheritance-takes-the-wrong-tables.md) | fixed | new, and never released |
 | [A job is `finished` before its table is saved, and stays so if it never is](saved-job-finishes-before-its-change.md) | fixed | new, in `6bb287f8` |
 | [After a move, a saved table that lacks a file is answered without it](saved-moved-table-lacks-a-file.md) | fixed | new, in `6bb287f8` |
-| [A saved table forgets that a column is JSON or a `HUGEINT`, so `TRY_CAST` gives NULL and a median is rounded](saved-table-forgets-json-and-hugeint.md) | **open** | new |
+| [A saved table forgets that a column is JSON or a `HUGEINT`, so `TRY_CAST` gives NULL and a median is rounded](saved-table-forgets-json-and-hugeint.md) | fixed | new |
 | [A flipped bit in a saved table or an upload gives another exact answer](saved-tables-have-no-checksums.md) | fixed | new, in `6bb287f8` |
 | [A sink can commit a window to Kafka twice, if its node dies just after a commit and Kafka later forgets the offset](sinks-forgotten-offset-repeats-a-window.md) | fixed | new, in `6bb287f8` |
 | [In an expression in `ORDER BY`, an alias hides the column of the same name](sql-alias-hides-column.md) | fixed | sql 13 |
@@ -346,7 +346,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A stream of format 4 that is recovered before its migration is never sealed, so damage to its files goes unseen](streams-recovered-before-sealing.md) | fixed | new, in `6bb287f8` |
 | [The 30 s of refusals after a long freeze make the rest of a load of old records late](streams-refusals-after-freeze-taken-for-silence.md) | fixed | new |
 | [A send that is repeated after `--add-columns` counts twice, or gets 409](streams-resend-after-new-columns.md) | fixed | new, in `6bb287f8` |
-| [A resend calls its stored records rejected, if the batch was acknowledged just before `--add-columns`](streams-resend-calls-stored-records-rejected.md) | **open** | new |
+| [A resend calls its stored records rejected, if the batch was acknowledged just before `--add-columns`](streams-resend-calls-stored-records-rejected.md) | fixed | new |
 | [A resent batch counts twice if a stopped stream's log lost it after it was salvaged](streams-salvaged-key-is-forgotten.md) | fixed | new |
 | [One broker with a slow clock makes good records of an existing topic `future`](streams-slow-broker-makes-records-future.md) | fixed | new |
 | [A batch that takes longer than `--idle` to arrive makes the rest of a load of old records late](streams-slow-upload-taken-for-silence.md) | fixed | new |
@@ -393,11 +393,11 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An exact answer leaves out files that arrived after `table add`, and does not say so](tables-new-files-unmentioned.md) | fixed | tables 19 |
 | [A file with new rows can be left out as a compaction](tables-new-rows-pass-for-a-compaction.md) | fixed | new, in `6bb287f8` |
 | [An upgrade or a restore changes a CSV table's amounts, once the file that showed its decimal mark has expired](tables-notation-is-forgotten.md) | fixed | new |
-| [A table that was added before the upgrade still believes the Parquet bounds of an unknown writer](tables-old-index-keeps-unknown-bounds.md) | **open** | new, in `6bb287f8` |
+| [A table that was added before the upgrade still believes the Parquet bounds of an unknown writer](tables-old-index-keeps-unknown-bounds.md) | fixed | new, in `6bb287f8` |
 | [One value overrules `--date-format`, or moves a column's other times](tables-one-value-overrules-a-column.md) | fixed | new, in `6bb287f8` |
 | [Partition values that are not UTF-8 are merged into one](tables-partition-bytes-merged.md) | fixed | new |
 | [A pipe is read as an empty file](tables-pipe-read-as-empty.md) | fixed | tables 13 |
-| [A text file that is rewritten at the same size is read with its old contents' decimal mark and order of dates](tables-rewrite-of-one-size-keeps-its-notation.md) | **open** | new |
+| [A text file that is rewritten at the same size is read with its old contents' decimal mark and order of dates](tables-rewrite-of-one-size-keeps-its-notation.md) | fixed | new |
 | [A JSONL file that is written again in place can be left out with no warning](tables-rewritten-jsonl-is-dropped.md) | fixed | new, in `6bb287f8` |
 | [A CSV row of only NULLs is dropped, even from Firstlight's own `--output`](tables-row-of-nulls-is-dropped.md) | fixed | new, in `6bb287f8` |
 | [Once its stream is dropped, a table is continued by a saved table of that name, in a query that reads both](tables-saved-table-continues-a-history.md) | fixed | new |
@@ -814,6 +814,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The refusal of a column's third spelling advises the name of the second](tables-third-spelling-is-misnamed.md) | fixed | new |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A `cluster up` that fails on a port in use still closes the cluster to the old release](upgrade-failed-start-closes-the-cluster.md) | **open** | new |
+| [A cluster that `03708d3` wrote, in format 1, is refused, so its tables, streams, tokens and jobs do not carry over](upgrade-format-1-is-refused.md) | **open** | new, in `96875c7` |
 | [A stream's `--idle 5s`, a CSV column like `01/02/2024`, and the old `stream list` stop working after an upgrade from format 4](upgrade-format-4-stops-working.md) | **open** | new, in `6bb287f8` |
 | [The upgrade silently changes the times, and their type, in an upload whose `--date-format` has `%Z` or `%f`](upgrade-moves-an-uploads-times.md) | **open** | new |
 | [After the upgrade, an upload with `--decimal-comma` cannot give a column that has decimal points](upgrade-upload-becomes-unreadable.md) | fixed | new |
