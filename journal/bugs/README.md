@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 78 | 2 |
-| Wrong answers | 336 | 10 |
+| Wrong answers | 337 | 9 |
 | Crashes and hangs | 78 | 16 |
 | Security | 30 | 3 |
 | Other broken promises | 187 | 63 |
-| **All** | 709 | 94 |
+| **All** | 710 | 93 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -131,7 +131,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python stores a masked NumPy array of no dimensions among the datetimes of a column of objects as a time in 1970](clients-masked-array-among-times.md) | fixed | new |
 | [Python alters the mixed values of a categorical column](clients-mixed-categories-are-altered.md) | fixed | new, in `6bb287f8` |
 | [Large integers inside lists and structs are rounded in pandas, and saved as strings by the page](clients-nested-integers.md) | fixed | clients 14, clients 19 |
-| [CSV marks local times as UTC inside maps, and in the web page's download](clients-nested-local-times-are-marked-utc.md) | **open** | new |
+| [CSV marks local times as UTC inside maps, and in the web page's download](clients-nested-local-times-are-marked-utc.md) | fixed | new |
 | [Different maps are sent as the same text, and a struct can lose a field on its way to a client](clients-nested-values-merged.md) | fixed | new |
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |

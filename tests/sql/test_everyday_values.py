@@ -10,7 +10,6 @@ import re
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 
 TOKYO = {"time_zone": "Asia/Tokyo"}
 
@@ -245,7 +244,7 @@ def test_a_series_takes_bare_text_as_its_stop(ask, kind):
     "value",
     [
         "{'at': v}",
-        pytest.param("map([1], [v])", marks=known_bug("clients-nested-local-times-are-marked-utc", match="05:15:00Z")),
+        "map([1], [v])",
         pytest.param("[v]", id="control"),
     ],
 )

@@ -7,6 +7,7 @@ import { Empty, Measures } from "../parts";
 import type { Watch } from "../watch";
 import { Bars, Convergence, lineLike } from "./charts";
 import { download, toCsv } from "./csv";
+import { withLocalTimes } from "./localTimes";
 import { Grid } from "./Grid";
 import { aggregatedIn, estimatedIn, nameOf, roles, type Sort, sorted } from "./sheet";
 import { timeAxisOf, TimeLines } from "./TimeLines";
@@ -78,7 +79,9 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
     const coverage = isExact ? undefined : answer.coverage;
     const rows_omitted = answer.row_count - answer.rows.length || undefined;
     const skipped_records = answer.skipped_records || undefined;
-    download(`${watch.started.value!.job}-${kind}.csv`, toCsv(sheet, { coverage, rows_omitted, skipped_records }));
+    const started = watch.started.value!;
+    const lines = withLocalTimes(sheet.lines, started);
+    download(`${started.job}-${kind}.csv`, toCsv({ ...sheet, lines }, { coverage, rows_omitted, skipped_records }));
   }
 
   return (

@@ -11,6 +11,7 @@ import { counted, duration, grouped } from "../figures";
 import { Empty, Measures, Stat } from "../parts";
 import type { Watch } from "../watch";
 import { download, freeName, toCsv } from "./csv";
+import { withLocalTimes } from "./localTimes";
 import { leastDistance, withGaps } from "./gaps";
 import { Grid } from "./Grid";
 import { aggregatedIn, isNumeric, isTime, label, nameOf, type Sort, sorted } from "./sheet";
@@ -65,7 +66,11 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
     if (failed.length > 0) all.push({ name: "window_error", type: "VARCHAR" });
     if (published.some(({ rows, row_count }) => rows.length < row_count)) all.push({ name: omitted, type: "BIGINT" });
     if (published.some(({ skipped_records }) => skipped_records)) all.push({ name: skipped, type: "BIGINT" });
-    download(`${watch.started.value!.job}-windows.csv`, toCsv({ columns: all, lines, inexact: new Set() }));
+    const started = watch.started.value!;
+    download(
+      `${started.job}-windows.csv`,
+      toCsv({ columns: all, lines: withLocalTimes(lines, started), inexact: new Set() }),
+    );
   }
 
   return (

@@ -35,6 +35,9 @@ export type TimeWindow = {
   error?: string;
   skipped_records?: number;
 };
+/** The nesting of a column that has local times. */
+export type TimeShape =
+  "local" | "other" | { list: TimeShape } | { struct: [string, TimeShape][] } | { map: TimeShape[] };
 export type Started = {
   type: "started";
   job: string;
@@ -44,6 +47,7 @@ export type Started = {
   stream?: string;
   keys?: string[];
   time_zone?: string;
+  local_times?: Record<string, TimeShape>;
   warnings?: string[];
 };
 

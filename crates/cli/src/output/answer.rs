@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use firstlight_client::{Kind, Line};
-use firstlight_model::api::{self, Column, Started};
+use firstlight_model::api::{self, Started, TimeShape};
 use serde_json::value::RawValue;
 
 use super::table::Cell;
@@ -29,18 +29,19 @@ pub enum JsonValue {
 
 type Fields<'a> = HashMap<String, &'a RawValue>;
 
-/// Precedes a type that may hold a `TIMESTAMP`, in a query that has a time zone.
-const IN_A_ZONE: &str = "LOCAL ";
+/// One column of an answer.
+pub struct Column {
+    pub name: String,
+    pub sql_type: String,
+    /// Where it has local times, if it has any.
+    local_times: Option<TimeShape>,
+}
 
 /// The columns that a `started` event names.
 pub fn columns(started: &Line) -> Result<Vec<Column>> {
-    let Started { mut columns, time_zone, .. } = serde_json::from_str(started.json())?;
-    for Column { sql_type, .. } in &mut columns {
-        if time_zone.is_some() && sql_type.contains("TIMESTAMP") {
-            sql_type.insert_str(0, IN_A_ZONE);
-        }
-    }
-    Ok(columns)
+    let Started { columns, mut local_times, .. } = serde_json::from_str(started.json())?;
+    let with_times = |api::Column { name, sql_type }| Column { local_times: local_times.remove(&name), name, sql_type };
+    Ok(columns.into_iter().map(with_times).collect())
 }
 
 /// The values of a row.
@@ -149,8 +150,8 @@ impl ParsedAnswer {
 impl JsonValue {
     fn parse(json: Option<&RawValue>, column: &Column) -> Result<JsonValue> {
         let json = json.map_or("null", RawValue::get);
-        let json = match column.sql_type.strip_prefix(IN_A_ZONE) {
-            Some(sql_type) => &local_times::unmarked(json, sql_type)?,
+        let json = match &column.local_times {
+            Some(shape) => &local_times::unmarked(json, shape)?,
             None => json,
         };
         Ok(match json.as_bytes().first() {
@@ -185,7 +186,8 @@ mod tests {
             "stats": {"shuffle_bytes": 0, "shuffle_rows": 0, "chunks_rerun": 0, "recovery_fetches": 0,
                       "partitions_rebuilt": 0}}"#;
         let columns = [("year", "INT"), ("n", "HUGEINT"), ("paid", "DECIMAL(12,2)"), ("most", "DOUBLE")];
-        let columns = columns.map(|(name, sql_type)| Column { name: name.into(), sql_type: sql_type.into() });
+        let columns =
+            columns.map(|(name, sql_type)| Column { name: name.into(), sql_type: sql_type.into(), local_times: None });
         ParsedAnswer { event: serde_json::from_str(event).unwrap(), is_exact }.cells(&columns, 1).unwrap().remove(0)
     }
 

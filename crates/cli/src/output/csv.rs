@@ -7,10 +7,9 @@ use std::collections::HashSet;
 use std::io::Write;
 
 use anyhow::Result;
-use firstlight_model::api::Column;
 use rayon::prelude::*;
 
-use super::answer::{JsonValue, ParsedAnswer};
+use super::answer::{Column, JsonValue, ParsedAnswer};
 
 /// An answer of more rows is converted on all cores. For fewer, starting the threads would cost more than it saves.
 const ROWS_AT_A_TIME: usize = 1 << 16;

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use console::style;
 use firstlight_client::{Kind, Line};
-use firstlight_model::api::{Column, Event};
+use firstlight_model::api::Event;
 
-use super::answer::{self, ParsedAnswer};
+use super::answer::{self, Column, ParsedAnswer};
 use super::eta::Eta;
 use super::{Cell, Screen, Table, View, bar, counted, grouped, note, percent, print, seconds};
 

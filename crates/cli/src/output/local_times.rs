@@ -3,38 +3,91 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
+use firstlight_model::api::TimeShape;
 use serde_json::value::RawValue;
 
-/// The JSON of a value of `sql_type`, with no `Z` on a `TIMESTAMP` at any depth of lists and structs. All else is as it was sent.
-pub(super) fn unmarked(json: &str, sql_type: &str) -> Result<String> {
-    Ok(match json.as_bytes().first() {
-        Some(b'"') if sql_type == "TIMESTAMP" => json.replace('Z', ""),
-        Some(b'[') if let Some(item_type) = sql_type.strip_suffix("[]") => {
+/// The JSON of a value of this `shape`, with no `Z` on its local times. All else is as it was sent.
+pub(super) fn unmarked(json: &str, shape: &TimeShape) -> Result<String> {
+    Ok(match shape {
+        _ if json == "null" => json.to_owned(),
+        TimeShape::Other => json.to_owned(),
+        TimeShape::Local => json.replace('Z', ""),
+        TimeShape::List(item) => {
             let items: Vec<&RawValue> = serde_json::from_str(json)?;
-            let items = items.iter().map(|item| unmarked(item.get(), item_type));
-            format!("[{}]", items.collect::<Result<Vec<_>>>()?.join(","))
+            format!("[{}]", items.iter().map(|it| unmarked(it.get(), item)).collect::<Result<Vec<_>>>()?.join(","))
         }
-        Some(b'{') if let Some(mut rest) = sql_type.strip_prefix("STRUCT(").and_then(|it| it.strip_suffix(')')) => {
-            let mut members = Vec::from_iter(serde_json::from_str::<HashMap<String, &RawValue>>(json)?);
-            // Each value is a slice of `json`, so this restores their order, which is also that of the type.
-            members.sort_by_key(|(_, value)| value.get().as_ptr());
-            let members = members.iter().map(|(name, value)| {
-                let own_type;
-                (own_type, rest) = split_first_type(rest.get(name.len() + " ".len()..).unwrap_or_default());
-                Ok(format!("{}:{}", serde_json::to_string(name)?, unmarked(value.get(), own_type)?))
+        TimeShape::Struct(members) => {
+            let values: HashMap<String, &RawValue> = serde_json::from_str(json)?;
+            let members = members.iter().map(|(name, shape)| {
+                let value = values.get(name).map_or("null", |it| it.get());
+                Ok(format!("{}:{}", serde_json::to_string(name)?, unmarked(value, shape)?))
             });
             format!("{{{}}}", members.collect::<Result<Vec<_>>>()?.join(","))
         }
-        _ => json.to_owned(),
+        TimeShape::Map(_) => {
+            let text: String = serde_json::from_str(json)?;
+            let mut map = MapText { rest: &text, copied: String::new() };
+            map.value(shape);
+            serde_json::to_string(&(map.copied + map.rest))?
+        }
     })
 }
 
-/// Splits the members of a struct's type at the first comma that is not in brackets.
-fn split_first_type(members: &str) -> (&str, &str) {
-    let mut depth = 0;
-    let split = members.split_once(|letter| {
-        depth += i32::from(letter == '(') - i32::from(letter == ')');
-        letter == ',' && depth == 0
+/// Copies the text of a map. A string in it is quoted if it has a bracket, or anything else that could end it.
+struct MapText<'a> {
+    rest: &'a str,
+    copied: String,
+}
+
+impl MapText<'_> {
+    fn value(&mut self, shape: &TimeShape) {
+        match shape {
+            TimeShape::List(item) if self.copy("[") => {
+                self.value(item);
+                while self.copy(", ") {
+                    self.value(item);
+                }
+                self.copy("]");
+            }
+            TimeShape::Map(parts) if self.copy("{") => {
+                for (part, separator) in parts.iter().zip([": ", ", "]).cycle() {
+                    self.value(part);
+                    if !self.copy(separator) {
+                        break;
+                    }
+                }
+                self.copy("}");
+            }
+            TimeShape::Struct(members) if self.copy("{") => {
+                for (name, member) in members {
+                    self.copy(&format!("{name}: "));
+                    self.value(member);
+                    self.copy(", ");
+                }
+                self.copy("}");
+            }
+            _ => {
+                let scalar;
+                (scalar, self.rest) = self.rest.split_at(scalar_length(self.rest));
+                self.copied += if *shape == TimeShape::Local { scalar.trim_end_matches('Z') } else { scalar };
+            }
+        }
+    }
+
+    /// Copies `syntax`, if it comes next.
+    fn copy(&mut self, syntax: &str) -> bool {
+        let Some(rest) = self.rest.strip_prefix(syntax) else { return false };
+        self.copied += syntax;
+        self.rest = rest;
+        true
+    }
+}
+
+fn scalar_length(text: &str) -> usize {
+    let (is_quoted, mut is_in_quotes) = (text.starts_with('\''), false);
+    let end = text.char_indices().find(|&(at, letter)| {
+        is_in_quotes ^= is_quoted && letter == '\'';
+        !is_in_quotes && [", ", ": ", "]", "}"].iter().any(|end| text[at..].starts_with(end))
     });
-    split.map_or((members, ""), |(first, rest)| (first, rest.strip_prefix(' ').unwrap_or(rest)))
+    end.map_or(text.len(), |(at, _)| at)
 }

@@ -4,9 +4,8 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use firstlight_client::{Kind, Line};
-use firstlight_model::api::Column;
 
-use super::answer::{self, ParsedAnswer};
+use super::answer::{self, Column, ParsedAnswer};
 use super::{Table, View, counted, csv, note, percent, print};
 
 /// Passes each event through as the node wrote it.

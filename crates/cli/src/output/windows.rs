@@ -6,10 +6,10 @@ use anyhow::Result;
 use chrono::{DateTime, SecondsFormat, Utc};
 use console::style;
 use firstlight_client::{Kind, Line};
-use firstlight_model::api::{Column, Event, Provisional, Started, Window};
+use firstlight_model::api::{Event, Provisional, Started, Window};
 use serde_json::value::RawValue;
 
-use super::answer::{self, JsonValue};
+use super::answer::{self, Column, JsonValue};
 use super::{Cell, PrintFormat, Screen, Table, View, counted, csv, note, print};
 
 /// The open window takes little of the screen, so that the last final one stays in view.

@@ -15,7 +15,7 @@ use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use chrono::{DateTime, SecondsFormat};
 use firstlight_model::Failure;
-use firstlight_model::api::RowsKind;
+use firstlight_model::api::{RowsKind, TimeShape};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -274,6 +274,23 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
             (0..column.len()).map(text).collect::<Result<_, ArrowError>>()?
         }
     })
+}
+
+/// Where [`values`] puts the timestamps that have no zone, to which it gives a `Z` as to any other.
+pub fn time_shape(data_type: &DataType) -> TimeShape {
+    let of = |field: &FieldRef| time_shape(field.data_type());
+    match data_type {
+        DataType::Timestamp(_, None) => TimeShape::Local,
+        DataType::Dictionary(_, values) => time_shape(values),
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            TimeShape::List(of(item).into())
+        }
+        DataType::Struct(members) => TimeShape::Struct(members.iter().map(|it| (it.name().clone(), of(it))).collect()),
+        DataType::Map(entry, _) if let DataType::Struct(pair) = entry.data_type() => {
+            TimeShape::Map(pair.iter().map(of).collect())
+        }
+        _ => TimeShape::Other,
+    }
 }
 
 pub(crate) fn float_value(value: f64) -> Value {

@@ -104,6 +104,35 @@ pub enum RowsKind {
     Intervals,
 }
 
+/// The nesting of a column's values, as far as a client needs it to find their local times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+#[schema(no_recursion)]
+pub enum TimeShape {
+    /// A `TIMESTAMP`.
+    Local,
+    /// Any other value that has no parts.
+    Other,
+    /// A list of these.
+    List(Box<TimeShape>),
+    /// A struct with these members.
+    Struct(Vec<(String, TimeShape)>),
+    /// A map, with the shape of its keys and then that of its values. It is sent as text, like `{1: [a, 'b, c']}`.
+    Map(Vec<TimeShape>),
+}
+
+impl TimeShape {
+    /// Whether it has a local time at any depth.
+    pub fn has_local(&self) -> bool {
+        match self {
+            TimeShape::Local | TimeShape::Other => *self == TimeShape::Local,
+            TimeShape::List(item) => item.has_local(),
+            TimeShape::Struct(members) => members.iter().any(|(_, member)| member.has_local()),
+            TimeShape::Map(parts) => parts.iter().any(TimeShape::has_local),
+        }
+    }
+}
+
 /// What is known of a job before any answer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Started {
@@ -125,6 +154,9 @@ pub struct Started {
     /// The query's time zone, unless that is UTC. Its `TIMESTAMP` values are local times, though JSON writes them with a `Z`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_zone: Option<String>,
+    /// In such a zone, where each column that has local times has them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub local_times: BTreeMap<String, TimeShape>,
     /// The job's chunks, if a receipt was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanReceipt>,

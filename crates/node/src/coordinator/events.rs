@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use firstlight_compute::answer::json;
 use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
 use firstlight_model::api::{self, AsOf, Basis, Column, Event, Receipt, Started, Stats, StopReason};
 use firstlight_model::{Failure, PinnedTable, Plan, SourceCheck, Work};
@@ -34,6 +35,9 @@ pub(crate) async fn started_event(
     let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
     let keys = schema.fields().iter().filter(|field| field.metadata().contains_key(sql::KEY_COLUMN));
     let keys = matches!(job.plan.work, Work::Sql(_)).then(|| keys.map(|it| it.name().clone()).collect());
+    let time_zone = job.plan.options.time_zone.filter(|zone| !zone.is_utc()).map(|zone| zone.name().to_owned());
+    let shapes = schema.fields().iter().filter(|_| time_zone.is_some());
+    let shapes = shapes.map(|field| (field.name().clone(), json::time_shape(field.data_type())));
     let mut started = Started {
         job: job.id.to_string(),
         coordinator,
@@ -41,7 +45,8 @@ pub(crate) async fn started_event(
         as_of: as_of(&job.plan),
         stream,
         keys,
-        time_zone: job.plan.options.time_zone.filter(|zone| !zone.is_utc()).map(|zone| zone.name().to_owned()),
+        local_times: shapes.filter(|(_, shape)| shape.has_local()).collect(),
+        time_zone,
         plan: None,
         warnings: warnings_of_joined_tables(&job.plan),
     };
