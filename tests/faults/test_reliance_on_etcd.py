@@ -7,7 +7,7 @@ import pytest
 
 from faults.test_revoked_tokens import Link
 from support.api import Api, RefusedError
-from support.bugs import control, known_bug
+from support.bugs import control
 from support.etcd import running_etcd
 from support.machines import Nodes
 from support.refusable import trigger
@@ -52,7 +52,6 @@ def test_a_caller_with_no_token_cannot_load_etcd(tmp_path, etcd, path):
 
 
 @trigger("cut-off")
-@known_bug("security-revocation-has-gaps", match="still serves the revoked token")
 def test_no_node_serves_a_revoked_token(tmp_path, etcd, triggered):
     def is_refused() -> bool:
         try:

@@ -180,7 +180,11 @@ impl Node {
         let migrations = Migrations { meta: meta.clone(), streams: streams.clone(), catalog: catalog.clone() };
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
-        let revocations = Revocations { root: store_root.clone(), own: store.clone() };
+        let revocations = Revocations {
+            root: store_root.clone(),
+            own: store.clone(),
+            unwitnessed: rollback_detector.unwitnessed_store(),
+        };
         let opened = retry_step(&meta, || before_joining(meta.clone(), revocations.clone())).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
         let (exchange, incoming) = Exchange::start(peers, id, &secret::nodes_secret(&meta).await?, tls.clone());

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a [`Caller`] is made only by [`Tokens::authenticate`], so code that holds one has seen a valid token.
 
+mod cut_off;
 mod tokens;
 
 pub use self::tokens::new_token;

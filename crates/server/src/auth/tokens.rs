@@ -4,7 +4,7 @@
 //! written when the token is made, and once more if it is revoked.
 //!
 //! Invariant: no token is stored, only its digest. A revoked token never becomes valid again, since its record stays.
-//! An administrator's token may be the nodes' first one, so its revocation is also kept among the [`Revocations`].
+//! A revocation is also kept among the [`Revocations`], for later clusters and for [nodes that are cut off](super::cut_off).
 //!
 //! Every node watches these records, so a request that only reads costs no round trip to the store. A watch can lag, so
 //! a change also needs [`Caller::confirm`].
@@ -24,6 +24,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, watch};
+
+use super::cut_off::MissedRevocations;
 
 const PREFIX: &str = "tokens/";
 const FIRST_USER: &str = "admin";
@@ -119,9 +121,16 @@ impl Caller {
         let is_revoked =
             |tokens: &Snapshot| record_in(tokens, &self.key).is_some_and(|it| it.summary.revoked.is_some());
         // The watch ends only when the node is stopping, and that is no revocation.
-        if self.tokens.watched.clone().wait_for(is_revoked).await.is_err() {
-            std::future::pending().await
+        let mut watched = self.tokens.watched.clone();
+        tokio::select! {
+            true = async { watched.wait_for(is_revoked).await.is_ok() } => {}
+            () = self.tokens.missed.wait_for(&self.key[PREFIX.len()..]) => {}
         }
+    }
+
+    /// Fails if this node has long been unable to hear of the token's revocation.
+    pub(crate) fn check_in_touch(&self) -> Result<(), Failure> {
+        self.tokens.missed.check_in_touch()
     }
 }
 
@@ -130,6 +139,7 @@ pub(crate) struct Tokens {
     meta: MetaStore,
     revocations: Revocations,
     watched: watch::Receiver<Snapshot>,
+    missed: MissedRevocations,
     lookups: Semaphore,
     /// Whether each token was valid when it was last read, by its key. [`TOKENS_MAX`] bounds this.
     confirmations: Mutex<HashMap<String, Arc<SharedRead<bool>>>>,
@@ -147,7 +157,9 @@ impl Tokens {
             store_first(&meta, &revocations, digest).await?;
         }
         let lookups = Semaphore::new(LOOKUPS_AT_ONCE);
-        Ok(Tokens { watched: meta.watch(PREFIX).await?, meta, revocations, lookups, confirmations: Mutex::default() })
+        let watched = meta.watch(PREFIX).await?;
+        let missed = MissedRevocations::follow(meta.clone(), revocations.clone());
+        Ok(Tokens { watched, missed, meta, revocations, lookups, confirmations: Mutex::default() })
     }
 
     /// The holder of `token`. `None` if the token is unknown or revoked.
@@ -168,6 +180,7 @@ impl Tokens {
         // The id is only a prefix of the digest, so the whole is compared too, in constant time.
         let valid = record
             .filter(|record| bool::from(record.digest.ct_eq(digest.as_bytes())) && record.summary.revoked.is_none());
+        let valid = valid.filter(|record| !self.missed.has(&record.summary.id));
         Ok(valid.map(|TokenRecord { summary, .. }| Caller {
             user: summary.user,
             role: summary.role,
@@ -215,12 +228,9 @@ impl Tokens {
             record.summary.revoked.get_or_insert_with(Utc::now);
             if let Put::Written(_) = self.meta.put_if(&key, Some(entry.version), encode(&record)).await? {
                 tokio::time::sleep(CONFIRMATION_LEASE).await;
-                if record.summary.role == Role::Administrator {
-                    let advice =
-                        "the token is revoked, but would be valid again if etcd were lost; revoke it once more";
-                    let recorded = self.revocations.record(&record.summary.id).await;
-                    recorded.map_err(|failure| failure.reworded(|why| format!("{advice}: {why}")))?;
-                }
+                let advice = "the token is revoked, but not at a node that is cut off from etcd, nor if etcd were lost; revoke it once more";
+                let recorded = self.revocations.record(&record.summary.id).await;
+                recorded.map_err(|failure| failure.reworded(|why| format!("{advice}: {why}")))?;
                 return Ok(Some(record.summary));
             }
         }

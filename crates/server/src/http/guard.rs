@@ -60,6 +60,10 @@ pub(super) async fn admit(
         None => None,
     };
     let Some(caller) = caller else { return Err(Refused::unauthorized()) };
+    // An operator needs an isolated node's metrics most of all.
+    if request.uri().path() != "/metrics" {
+        caller.check_in_touch()?;
+    }
     if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
         connection.authenticated_as(&quotas, &caller.user)?;
     }

@@ -124,6 +124,7 @@ impl Server {
     async fn run_session(&self, wire: &mut Wire, connection: &Connection) -> Result<()> {
         let Ok(login) = timeout(LOGIN_TIMEOUT, self.log_in(wire)).await else { return Ok(()) };
         let Some((caller, startup)) = login? else { return Ok(()) };
+        caller.check_in_touch()?;
         connection.authenticated_as(&self.backend.runner.quotas, &caller.user)?;
         caller.require(Role::Analyst, "querying").map_err(Refused::from)?;
         // A session counts as one request in flight for as long as it lasts.

@@ -217,6 +217,11 @@ impl MetaStore {
         self.backend.is_remote()
     }
 
+    /// How long it is since the store last answered this process. A node's lease renewals keep that short.
+    pub fn silence(&self) -> Duration {
+        self.backend.silence()
+    }
+
     /// Says how many nodes use the store. In a large cluster, leases take that into account.
     pub fn set_node_count(&self, count: usize) {
         self.node_count.store(count, Relaxed);
@@ -262,6 +267,9 @@ trait MetaBackend: Send + Sync {
     fn fence(&self, _key: &str, _cluster_id: Bytes) {}
     fn is_remote(&self) -> bool {
         false
+    }
+    fn silence(&self) -> Duration {
+        Duration::ZERO
     }
     /// When a request last ended that the store was slow to answer, or did not.
     fn last_slow(&self) -> Option<Instant> {

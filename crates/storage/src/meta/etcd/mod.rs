@@ -279,6 +279,10 @@ impl MetaBackend for Etcd {
         true
     }
 
+    fn silence(&self) -> Duration {
+        self.members.since_last_answer()
+    }
+
     fn last_slow(&self) -> Option<Instant> {
         self.members.latency().slow_at
     }
