@@ -5,7 +5,9 @@
 
 use std::collections::VecDeque;
 
-use firstlight_model::stream::{APPEND_DELAY_MAX, Admission, BatchId, Decision, KeySet, LostKeys, MIN_TIME, Micros};
+use firstlight_model::stream::{
+    APPEND_DELAY_MAX, Admission, BatchId, Decision, Decoding, KeySet, LostKeys, MIN_TIME, Micros,
+};
 
 use super::evicted::Evicted;
 
@@ -28,6 +30,8 @@ pub struct Keys {
     evicted: Evicted,
     /// What the recalled decisions have freed.
     lost: LostKeys,
+    /// A resumption of format 5 that gave up records, and did not say which keys were theirs.
+    unexplained_loss: Option<u64>,
     /// The number, the clock and the keys of each decision that has any, oldest first.
     decided: VecDeque<(u64, Micros, Vec<BatchId>)>,
     undecided: Vec<BatchId>,
@@ -64,6 +68,8 @@ impl Keys {
 
     /// Remembers an expired or evicted key again, until the next decision.
     pub fn revive(&mut self, first: BatchId) {
+        let may_be_lost = self.unexplained_loss.zip(self.first_seq()).is_some_and(|(loss, oldest)| oldest <= loss);
+        let first = if may_be_lost { in_doubt(first) } else { first };
         self.known.insert(first);
         self.decided.push_front((0, MIN_TIME, vec![first]));
     }
@@ -71,6 +77,9 @@ impl Keys {
     pub fn recall(&mut self, decision: &Decision, first_seq: u64) {
         if decision.lost_keys != LostKeys::default() {
             self.free(&decision.lost_keys);
+        }
+        if decision.decoding == Decoding::ByBatch && decision.loss.as_ref().is_some_and(|loss| loss.is_break) {
+            self.doubt_all(decision.from.seq);
         }
         if decision.from.seq >= first_seq && !decision.keys.is_empty() {
             decision.keys.iter().for_each(|&batch| _ = self.known.insert(batch));
@@ -87,6 +96,16 @@ impl Keys {
             freed.for_each(|batch| self.known.remove(batch));
         }
         self.lost.merge(lost);
+    }
+
+    /// Any batch before the decision `loss` may have been lost or not. So its resend can neither count, nor be called a repeat.
+    fn doubt_all(&mut self, loss: u64) {
+        for batch in self.decided.iter_mut().flat_map(|(_, _, batches)| batches) {
+            self.known.remove(*batch);
+            *batch = in_doubt(*batch);
+            self.known.insert(*batch);
+        }
+        self.unexplained_loss = Some(loss);
     }
 
     fn evict(&mut self) {
@@ -140,4 +159,9 @@ impl Keys {
     pub fn first_seq(&self) -> Option<u64> {
         self.evicted.first_seq().or(self.decided.front().map(|&(seq, ..)| seq))
     }
+}
+
+/// The same key with a digest that no body has, so that a resend is a conflict.
+fn in_doubt(batch: BatchId) -> BatchId {
+    BatchId { body: u64::MAX - 1, ..batch }
 }

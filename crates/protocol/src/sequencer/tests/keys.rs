@@ -119,3 +119,22 @@ fn a_successor_searches_for_a_key_that_expired_while_the_clock_was_ahead() {
     world.run_healthy(SECOND);
     assert_eq!((world.head.position.offset, world.replay().len()), (4, 3));
 }
+
+#[test]
+fn a_resend_is_refused_if_a_resumption_of_format_5_may_have_lost_its_batch() {
+    use firstlight_model::stream::{Decoding, Loss};
+    let [before, after] = [1, 2].map(|key| BatchId { key, body: 7, user: 1 });
+    let at = |seq| Position { seq, ..Position::start(seq) };
+    let decided = |seq, keys| Decision { keys, ..Decision::plain(at(seq), at(seq + 1), START, 1) };
+    for (decoding, is_break, expected) in [
+        (Decoding::ByBatch, true, Admission::Conflict),
+        (Decoding::ByBatch, false, Admission::Repeat),
+        (Decoding::CURRENT, true, Admission::Repeat),
+    ] {
+        let loss = Some(Loss { what: String::new(), is_break });
+        let resumption = Decision { decoding, loss, ..decided(1, Vec::new()) };
+        let mut keys = Keys::default();
+        [decided(0, vec![before]), resumption, decided(2, vec![after])].iter().for_each(|it| keys.recall(it, 0));
+        assert_eq!([before, after].map(|batch| keys.insert(batch, START)), [expected, Admission::Repeat]);
+    }
+}
