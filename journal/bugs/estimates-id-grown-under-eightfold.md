@@ -11,4 +11,7 @@
 **Cause.** [An estimate is withheld](estimates-large-id-in-a-new-file.md) only once an id has eight times the rows of the build's largest. Below that, the bounds
 on what an id adds still assume the build's largest. (By reading.)
 
-**Tried.** Nothing yet.
+**Fix.** The estimate is withheld as soon as any id has more rows than the build's largest. An id that is not sampled shows only its new rows, so it can still reach twice that.
+How often this withholds the estimates of a table that merely grows was not measured.
+
+**Still to do.** The fix compiles, and its tests have never been run. Close this entry once they pass.

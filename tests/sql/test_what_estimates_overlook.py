@@ -63,6 +63,29 @@ def test_a_coarse_key_of_time_allows_for_misdated_rows(cluster, tmp_path, key, w
     assert not [cell for cell in cells if is_far_off(*cell)]
 
 
+@pytest.mark.parametrize("stray", [0, -5 * 86_400, 4_102_444_800], ids=["same", "days_before", "far_ahead"])
+def test_keys_of_two_times_allow_for_rows_that_are_misdated_in_the_coarser(cluster, tmp_path, stray):
+    """A log of 10 days with no sample, in which one block in twenty has a row whose second time is off by `stray`."""
+    rows = 1_200_000
+    scanned = np.arange(rows) * 10 * 86_400 // rows + 1_796_083_200
+    billed = scanned.copy()
+    billed[np.random.default_rng(3).integers(0, rows, 60)] += stray
+    times = {name: pa.array(it * 10**6, pa.timestamp("us")) for name, it in [("t", scanned), ("billed", billed)]}
+    write(tmp_path, "0.parquet", pa.table(times), row_group_size=1000)
+    cluster.add_table("log", tmp_path, reset=True)
+    keys, cells = "time_bucket(INTERVAL 6 HOUR, t) AS k, date_trunc('day', billed) AS day", []
+    for seed in range(8):
+        sql = f"SELECT {keys}, count(*) AS n FROM log GROUP BY 1, 2 {between_cuts(20)}"
+        events = cluster.api.run(sql, every="10ms", seed=seed)
+        truth = {(row["k"], row["day"]): row["n"] for row in events[-1]["rows"]}
+        for estimate in estimates(events):
+            shown = zip(estimate["rows"], estimate["intervals"], strict=True)
+            cells += [(truth[row["k"], row["day"]], *bounds["n"]) for row, bounds in shown if "n" in bounds]
+    far_off = [cell for cell in cells if is_far_off(*cell)]
+    assert cells
+    assert len(far_off) <= len(cells) / 200, f"{len(far_off)} of {len(cells)}, such as {far_off[:5]}"
+
+
 def check_the_last_row(cluster, samples: list[str], value: str) -> None:
     sql = f"SELECT service, {value} AS x FROM {GROUPS} ORDER BY 1"
     truth = float(exact(cluster, sql.format(samples[0]))[-1]["x"])
@@ -112,7 +135,6 @@ def test_a_stop_is_in_the_order_of_an_aggregate_that_is_not_selected(cluster, sa
 
 
 @pytest.mark.parametrize("size", [control(41), 39])
-@known_bug("estimates-id-grown-under-eightfold", match="stopped far from the truth")
 @repeated(8)
 def test_an_estimate_by_ids_allows_for_a_new_id_of_several_times_the_usual_size(cluster, tmp_path, size):
     write(tmp_path, "old.parquet", pa.table({"id": np.arange(2_000_000) // 5 + 1}), row_group_size=20_000)

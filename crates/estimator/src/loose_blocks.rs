@@ -33,10 +33,18 @@ impl LooseBlocks {
     pub(super) fn new(strata: &Strata, expressions: &[ExpressionBounds], pieces: &ZonePieces) -> Result<LooseBlocks> {
         let mut columns = Vec::from_iter(strata.expressions.iter().map(|&place| &expressions[place]));
         columns.dedup_by(|one, other| one.has_column_of(other));
-        let by_column = columns.into_iter().map(|column| LooseBlocks::by(column, strata, pieces));
+        let by_column = columns.iter().map(|column| LooseBlocks::by(column, strata, pieces));
+        let mut by_column = Vec::from_iter(by_column.collect::<Result<Vec<_>>>()?.into_iter().zip(columns));
         // Of a partition's date and a timestamp, only the finer one tells the hours apart.
-        let finest = by_column.collect::<Result<Vec<_>>>()?.into_iter().max_by_key(|(starts, _)| *starts);
-        Ok(finest.map(|(_, loose)| loose).unwrap_or_default())
+        by_column.sort_by_key(|((starts, _), _)| *starts);
+        let Some(((_, mut loose), finest)) = by_column.pop() else { return Ok(LooseBlocks::default()) };
+        // A block that is loose in another column may be in any stratum that it reaches in the finest.
+        let time = finest.times()?;
+        let others = by_column.into_iter().flat_map(|((_, other), _)| other.blocks);
+        loose.blocks.extend(others.map(|(block, _, weight)| (block, [time(block, 0.0), time(block, 1.0)], weight)));
+        loose.blocks.sort_by_key(|it| it.0);
+        loose.blocks.dedup_by_key(|it| it.0);
+        Ok(loose)
     }
 
     /// The blocks that are loose in one `column`, after the number of different times at which strata start in it.

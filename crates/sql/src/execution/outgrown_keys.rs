@@ -1,4 +1,4 @@
-//! Notices a key that files which the sample lacks have made far larger than any that its build counted.
+//! Notices a key that files which the sample lacks have made larger than any that its build counted.
 //!
 //! Intervals leave room only for unseen keys as large as the build's largest. The other files are read before the first
 //! estimate, so a reducer has all their rows, and withholds the estimate if they break that bound.
@@ -10,8 +10,6 @@ use firstlight_storage::tables::Sample;
 
 use crate::error::{Error, Result};
 
-/// A key may grow by this factor, since the room is for several times as many of the largest.
-const GROWTH_MAX: f64 = 8.0;
 /// A key with over one in this many of a partition's rows is sure to be counted.
 const COUNTERS: usize = 4096;
 
@@ -26,7 +24,7 @@ impl KeySizes {
     /// `None` if the sample's build has counted all that the scan reads. Joins make at most so many `copies` of a row.
     pub(super) fn new(sample: &Sample, scan: &Scan, copies: f64) -> Option<KeySizes> {
         let largest = (!scan.is_covered_by_sample()).then(|| sample.largest_key_rows())??;
-        Some(KeySizes { rows_max: GROWTH_MAX * largest.max(1) as f64 * copies, rows: HashMap::new() })
+        Some(KeySizes { rows_max: largest.max(1) as f64 * copies, rows: HashMap::new() })
     }
 
     /// Counts more `rows` of the key with this `hash`, and fails if it has too many.
@@ -34,7 +32,7 @@ impl KeySizes {
         let counted = self.rows.entry(hash).or_default();
         *counted += rows;
         if *counted > self.rows_max {
-            return Err(Error::refusal("A new file has a key with far more rows than the table's sample allows for"));
+            return Err(Error::refusal("A new file has a key with more rows than the table's sample allows for"));
         }
         if self.rows.len() > 2 * COUNTERS {
             let mut counts = Vec::from_iter(self.rows.values().copied());
