@@ -26,6 +26,7 @@
 pub mod api;
 mod cluster;
 mod coordinator;
+mod format_1;
 #[cfg(test)]
 mod fuzz;
 mod jobs;

@@ -35,6 +35,7 @@ mod chunk;
 mod chunk_rows;
 mod continuity;
 mod decisions;
+mod format_1;
 mod log;
 mod orphans;
 mod pins;
