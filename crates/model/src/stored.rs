@@ -27,7 +27,7 @@ use crate::Failure;
 /// release before (`tests/faults/stopped_cluster.py`).
 pub const FORMAT: u8 = 7;
 
-/// The oldest format that this build reads without converting it first, and the last whose records have no header.
+/// The oldest format that this build reads, and the only one whose records have no header.
 pub const OLDEST_FORMAT: u8 = 4;
 
 /// Starts every header. Its first two bytes are a padded varint, which postcard never writes.
@@ -47,16 +47,6 @@ pub fn encode(record: &impl Serialize) -> Bytes {
 /// Decodes a whole record, of any format that this build reads.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
     RecordReader::open(bytes)?.take_last()
-}
-
-/// Whether a record names its format, as all do from format 5 on.
-pub fn has_header(bytes: &[u8]) -> bool {
-    bytes.starts_with(MAGIC)
-}
-
-/// The record that has these `fields` in format 4, and for every later field what a record of that format gets.
-pub fn of_format_4<T: DeserializeOwned>(fields: &impl Serialize) -> Result<T, Failure> {
-    decode(&postcard::to_stdvec(fields).expect("plain data always serialises"))
 }
 
 /// Deserializes a field that format `FIRST` added. An earlier record gets the default.

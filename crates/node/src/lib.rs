@@ -26,7 +26,6 @@
 pub mod api;
 mod cluster;
 mod coordinator;
-mod format_1;
 #[cfg(test)]
 mod fuzz;
 mod jobs;

@@ -25,9 +25,6 @@ impl BatchId {
     /// The user of a batch that has a random key, or was logged before format 6.
     pub const ANY_USER: u32 = 0;
 
-    /// The body of a batch of format 1, which kept no digests, and took any batch with the same key for a repeat.
-    pub const ANY_BODY: u64 = u64::MAX;
-
     /// Marks a *notice*: a batch with no lines, by which a node says that a sender is held up, and so is not silent.
     pub const NOTICE: BatchId = BatchId { key: 0, body: 0, user: BatchId::ANY_USER };
 

@@ -25,9 +25,6 @@ pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
 
 const FORMAT_KEY: &str = "format";
 
-/// This format is [converted](crate::format_1) before any node serves. Formats 2 and 3 were never released.
-const FIRST_FORMAT: u8 = 1;
-
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// The value of [`FORMAT_KEY`]: these two bytes with no header, so that every release can read the first.
@@ -44,11 +41,11 @@ impl ClusterFormat {
     pub(super) async fn read(meta: &MetaStore) -> Result<Option<(ClusterFormat, Version)>, Failure> {
         let Some(entry) = meta.get(FORMAT_KEY).await? else { return Ok(None) };
         let format = match entry.value[..] {
-            [only @ (FIRST_FORMAT | OLDEST_FORMAT)] => ClusterFormat { written: only, migrated: only },
+            [OLDEST_FORMAT] => ClusterFormat { written: OLDEST_FORMAT, migrated: OLDEST_FORMAT },
             [written @ OLDEST_FORMAT..=FORMAT, migrated] => ClusterFormat { written, migrated },
             _ => {
                 return Err(Failure::Permanent(format!(
-                    "this cluster's records are in format {}, and this release reads formats {FIRST_FORMAT} and {OLDEST_FORMAT} to {FORMAT}; \
+                    "this cluster's records are in format {}, and this release reads formats {OLDEST_FORMAT} to {FORMAT}; \
                      run the release that wrote them, or start a new cluster with another store",
                     entry.value.first().unwrap_or(&0)
                 )));
@@ -75,23 +72,13 @@ impl ClusterFormat {
 
 /// Closes the cluster to releases of earlier formats, for good. Call it before this node writes any record.
 pub(crate) async fn adopt_format(meta: &MetaStore) -> Result<(), Failure> {
-    retry_step(meta, || ClusterFormat::raise(meta, FORMAT, FIRST_FORMAT)).await
-}
-
-/// Whether the cluster may still have records of format 1.
-pub(crate) async fn has_format_1(meta: &MetaStore) -> Result<bool, Failure> {
-    Ok(ClusterFormat::read(meta).await?.is_some_and(|(format, _)| format.migrated == FIRST_FORMAT))
-}
-
-/// Records that it has none any more.
-pub(crate) async fn end_format_1(meta: &MetaStore) -> Result<(), Failure> {
-    ClusterFormat::raise(meta, FORMAT, OLDEST_FORMAT).await
+    retry_step(meta, || ClusterFormat::raise(meta, FORMAT, OLDEST_FORMAT)).await
 }
 
 /// Fails if this build cannot read the cluster's records, or a member writes another format. Call it before any other use
 /// of the stores. It changes nothing in a cluster that exists.
 pub(crate) async fn check(meta: &MetaStore, lease_time: Duration) -> anyhow::Result<()> {
-    retry_step(meta, || ClusterFormat::raise(meta, FIRST_FORMAT, FIRST_FORMAT)).await?;
+    retry_step(meta, || ClusterFormat::raise(meta, OLDEST_FORMAT, OLDEST_FORMAT)).await?;
 
     // A node that was killed a moment ago still holds its lease.
     let deadline = Instant::now() + 2 * lease_time;

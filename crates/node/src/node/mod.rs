@@ -52,7 +52,6 @@ use crate::cluster::starting::retry_step;
 use crate::cluster::store_watch::SharedStoreCut;
 use crate::cluster::versions::{self, BUILD};
 use crate::coordinator::JobLimits;
-use crate::format_1::Conversion;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::output::Outputs;
@@ -155,12 +154,7 @@ impl Node {
 
         let logs = stores::open_logs(&settings)?;
         let streams = Arc::new(Streams::new(meta.clone(), store.clone(), logs, settings.stream_bytes()));
-        let has_format_1 = retry_step(&meta, || versions::has_format_1(&meta)).await?;
-        if has_format_1 {
-            retry_step(&meta, || streams.check_format_1()).await?;
-        } else {
-            retry_step(&meta, || streams.check_logs_are_not_ahead()).await?;
-        }
+        retry_step(&meta, || streams.check_logs_are_not_ahead()).await?;
 
         // A start that has failed so far leaves the cluster open to the release before.
         versions::adopt_format(&meta).await?;
@@ -181,11 +175,6 @@ impl Node {
             }
             spill_runs(lacking_bytes);
         });
-        if has_format_1 {
-            let (meta, root, store, pool) = (&meta, &store_root, &store, &program_pool);
-            let conversion = Conversion { meta, root, store, streams: &streams, catalog: &catalog, pool };
-            retry_step(meta, || Box::pin(conversion.run())).await?;
-        }
         retry_step(&meta, || Box::pin(lineage::inherit(&settings, &store_root, &store, &catalog))).await?;
         Box::pin(catalog.load_indexes()).await;
         let migrations = Migrations { meta: meta.clone(), streams: streams.clone(), catalog: catalog.clone() };

@@ -118,7 +118,7 @@ impl Keys {
     pub fn insert(&mut self, batch: BatchId, arrival: Micros) -> Admission {
         self.read_until = arrival;
         match self.known.get(batch) {
-            Some(first) if [batch.body, BatchId::ANY_BODY].contains(&first.body) => Admission::Repeat,
+            Some(first) if first.body == batch.body => Admission::Repeat,
             Some(_) => Admission::Conflict,
             None => {
                 self.known.insert(batch);

@@ -36,9 +36,6 @@ const VERSION_WITHOUT_USER: u8 = 3;
 /// A batch of this version has neither the names of unknown keys, nor their column.
 const VERSION_WITHOUT_UNKNOWN_KEYS: u8 = 2;
 
-/// A batch of this version, which is that of format 1, has no digest of its body either.
-const VERSION_WITHOUT_BODY: u8 = 1;
-
 /// The last byte of a batch that has its sender's key. Any other batch ends with a zero, as all Arrow streams do.
 const AWAITS_VERDICT: u8 = 1;
 
@@ -102,8 +99,7 @@ fn greatest_time(rows: &RecordBatch, column: usize) -> Micros {
 /// Takes the version, the identity and the arrival from the start of a `message`.
 fn take_header(message: &mut &[u8]) -> Option<(u8, BatchId, Arrival)> {
     let (version, key) = (message.try_get_u8().ok()?, message.try_get_u128_le().ok()?);
-    let body = if version == VERSION_WITHOUT_BODY { BatchId::ANY_BODY } else { message.try_get_u64_le().ok()? };
-    let earliest = message.try_get_i64_le().ok()?;
+    let (body, earliest) = (message.try_get_u64_le().ok()?, message.try_get_i64_le().ok()?);
     let (latest, user) = match version {
         ..=VERSION_WITHOUT_USER => (earliest, BatchId::ANY_USER),
         _ => (message.try_get_i64_le().ok()?, message.try_get_u32_le().ok()?),
@@ -258,7 +254,7 @@ impl LoggedBatch {
         let (rejected, rest) = postcard::take_from_bytes(message).map_err(|_| unknown())?;
         let (unknown_keys, rest) = match version {
             VERSION | VERSION_WITHOUT_USER => postcard::take_from_bytes(rest).map_err(|_| unknown())?,
-            VERSION_WITHOUT_UNKNOWN_KEYS | VERSION_WITHOUT_BODY => (UnknownKeys::default(), rest),
+            VERSION_WITHOUT_UNKNOWN_KEYS => (UnknownKeys::default(), rest),
             _ => return Err(unknown()),
         };
         let read = |columns| StreamReader::try_new(rest, columns)?.next().ok_or_else(unknown)?;
@@ -270,7 +266,7 @@ impl LoggedBatch {
         } else {
             read(None)?
         };
-        if version <= VERSION_WITHOUT_UNKNOWN_KEYS {
+        if version == VERSION_WITHOUT_UNKNOWN_KEYS {
             let fields = [&rows.schema_ref().fields()[..], &stream.logged.fields()[stream.declared.fields().len()..]];
             let columns = [rows.columns(), &[new_null_array(&DataType::Utf8, rows.num_rows())]].concat();
             rows = RecordBatch::try_new(Arc::new(Schema::new(fields.concat())), columns)?;

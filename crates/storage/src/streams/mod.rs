@@ -35,7 +35,6 @@ mod chunk;
 mod chunk_rows;
 mod continuity;
 mod decisions;
-mod format_1;
 mod log;
 mod orphans;
 mod pins;

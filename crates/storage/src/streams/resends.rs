@@ -36,8 +36,7 @@ impl Stream {
     pub fn is_digest_of(&self, stored: u64, lines: &[u8]) -> Result<bool, Failure> {
         let is_earlier_form =
             |unit| stored == digest_in(unit, lines) || stored == self.digest_by(&self.declared, unit, lines);
-        Ok([BatchId::ANY_BODY, self.body_digest(lines)?].contains(&stored)
-            || self.definition().epoch.is_some_and(is_earlier_form))
+        Ok(stored == self.body_digest(lines)? || self.definition().epoch.is_some_and(is_earlier_form))
     }
 
     /// Whether a resend may have another digest than the batch that it repeats, which only [`Stream::is_digest_of`] can tell.

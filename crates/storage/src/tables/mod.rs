@@ -65,7 +65,7 @@ pub use self::decoder::BATCH_ROWS;
 pub use self::fetching::Fetch;
 pub use self::file_list::FileList;
 pub use self::globs::root_of;
-pub use self::index::{FirstIndex, IndexRoot, Part, PartId};
+pub use self::index::{IndexRoot, Part, PartId};
 pub use self::names::Format;
 pub use self::packed::{
     PackedColumn, Selection, as_decimals, count_marks, dictionary_of, expand, gather_bits, packed_bits,

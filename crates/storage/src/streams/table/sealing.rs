@@ -6,9 +6,8 @@ use firstlight_model::Failure;
 use futures::StreamExt;
 
 use super::{FIRST_FILE, StreamTable, is_file, off_the_runtime};
-use crate::shared::SharedStore;
 use crate::streams::{Stream, Streams};
-use crate::tables::{DETACHED_SEAL_SUFFIX, FirstIndex, Table, make_detached_seal};
+use crate::tables::{DETACHED_SEAL_SUFFIX, make_detached_seal};
 
 const FILES_AT_ONCE: usize = 8;
 
@@ -42,31 +41,6 @@ impl Stream {
         }
         let outcomes = futures::stream::iter(unsealed).map(|key| self.seal(key)).buffer_unordered(FILES_AT_ONCE);
         outcomes.collect::<Vec<_>>().await.into_iter().collect()
-    }
-
-    /// Makes again each index that the manifests list, from the files that its original at `root` names.
-    pub(in crate::streams) async fn convert_indexes(&self, root: &SharedStore) -> Result<(), Failure> {
-        for manifest in self.manifests().await? {
-            for kind in StreamTable::BOTH {
-                for part in manifest.parts[kind as usize].iter().filter(|part| !part.is_gap() && !is_file(&part.name)) {
-                    let key = kind.key(self.id(), &part.name);
-                    // Another node may have finished the conversion, and a writer have made this index since.
-                    if self.stores.store.get(&key).await?.is_some() {
-                        continue;
-                    }
-                    let gone = || Failure::Permanent(format!("{key} is gone from the shared store: restore it"));
-                    let index = FirstIndex::read(&root.get(&key).await?.ok_or_else(gone)?)?;
-                    let files = Vec::from_iter(index.file_names().map(|name| kind.key(self.id(), name)));
-                    for file in &files {
-                        self.seal(file.clone()).await?;
-                    }
-                    let (schema, parts) = (self.schema_of(kind).clone(), self.stores.parts(files).await?);
-                    let joined = off_the_runtime(move || Table::join_as(&schema, &parts, None)).await?;
-                    self.stores.store.put(&key, joined.to_bytes()).await?;
-                }
-            }
-        }
-        Ok(())
     }
 
     async fn seal(&self, key: String) -> Result<(), Failure> {

@@ -15,7 +15,6 @@ mod block_runs;
 mod cutting;
 mod encoding;
 mod flat;
-mod format_1;
 mod indexed_files;
 mod pages;
 mod part;
@@ -28,7 +27,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::block_runs::{BlockRuns, FileBlocks};
 pub use self::encoding::IndexRoot;
-pub use self::format_1::FirstIndex;
 pub use self::indexed_files::IndexedFiles;
 pub use self::pages::{PAGE_BLOCKS, PagedStatistics};
 pub use self::part::{Part, PartId};
