@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 78 | 2 |
-| Wrong answers | 337 | 9 |
+| Wrong answers | 336 | 10 |
 | Crashes and hangs | 78 | 16 |
-| Security | 30 | 3 |
+| Security | 30 | 4 |
 | Other broken promises | 187 | 63 |
-| **All** | 710 | 93 |
+| **All** | 709 | 95 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -131,7 +131,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python stores a masked NumPy array of no dimensions among the datetimes of a column of objects as a time in 1970](clients-masked-array-among-times.md) | fixed | new |
 | [Python alters the mixed values of a categorical column](clients-mixed-categories-are-altered.md) | fixed | new, in `6bb287f8` |
 | [Large integers inside lists and structs are rounded in pandas, and saved as strings by the page](clients-nested-integers.md) | fixed | clients 14, clients 19 |
-| [CSV marks local times as UTC inside maps, and in the web page's download](clients-nested-local-times-are-marked-utc.md) | fixed | new |
+| [CSV marks local times as UTC inside maps, and in the web page's download](clients-nested-local-times-are-marked-utc.md) | **open** | new |
 | [Different maps are sent as the same text, and a struct can lose a field on its way to a client](clients-nested-values-merged.md) | fixed | new |
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |
@@ -582,12 +582,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A caller with no token can load etcd through `/readyz`](security-readyz-loads-etcd.md) | fixed | new, in `6bb287f8` |
 | [A refused output tells an analyst which files exist on the node](security-refusals-show-files.md) | fixed | security 21 |
 | [Each new spelling of a runaway query makes the nodes that it reaches restart again](security-restarts-without-end.md) | fixed | security 6, security 16 |
-| [A node that is cut off from etcd still reads for a revoked token, and the token's jobs and sinks run on](security-revocation-has-gaps.md) | **open** | new, in `6bb287f8` |
+| [A node that is cut off from etcd still reads for a revoked token](security-revocation-has-gaps.md) | **open** | new, in `6bb287f8` |
 | [A revoked first token is an administrator's again once etcd is lost](security-revocation-is-lost-with-etcd.md) | fixed | new, in `6bb287f8` |
 | [A revoked administrator's token can make a new one at a node whose link to etcd has just healed](security-revoked-before-the-watch-catches-up.md) | fixed | new |
 | [A revoked token can finish a request that it held open, and so make a new token](security-revoked-mid-request.md) | fixed | security 19 |
 | [As a node's link to etcd heals, a revoked administrator can still make a token by a late body, or cancel another user's query](security-revoked-token-past-the-check.md) | fixed | new |
 | [A revoked administrator's token can still replace tables, and drop and create sinks](security-revoked-token-still-changes.md) | fixed | new, in `6bb287f8` |
+| [The jobs and sinks that a revoked token started run on](security-revoked-tokens-work-runs-on.md) | **open** | new, in `6bb287f8` |
 | [Every user of the machine can read a `--store` folder](security-store-is-readable.md) | fixed | new |
 | [An error passes a record's escape sequences on to the terminal](security-terminal-escapes.md) | fixed | security 20 |
 | [Windows, logs and outputs count against no quota](security-windows-have-no-quota.md) | **open** | new, in `6bb287f8` |
