@@ -256,4 +256,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_awkward_starts.py::test_a_drop_is_copied_as_soon_as_the_store_takes_it`: it demanded that a drop be confirmed while the store is away, which is [the bug](saved-drop-is-confirmed-without-its-copy.md). Now only the copy after the drop fails. It demands the same repeat and the same inheritance, and also that the first copy failed. Second reader, by reading: as strict.
 - `tests/sql/test_csv_footers.py::test_a_total_that_is_no_sum_has_a_warning_until_the_option_confirms_it`: its case of subtotals demanded an answer, which was [inflated](tables-totals-above-the-last-line-count.md). Its grand total is now no sum, and a new test demands that the old file is refused. Second reader, by reading: as strict.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]` is **looser**, as planned until [late refreshes](jobs-refreshes-are-late-around-faults.md) are mended: a missed refresh alone is an expected failure that prints the gap. Its workload and limits are unchanged, and a late first estimate or a refusal still fails.
-- Two tests in `tests/faults/test_runaway_threads.py` needed a step that ignores its cancel, and `regexp_replace` [no longer does](security-cancelled-regex-restarts-a-node.md). As that file prescribes, they use another: `regexp_instr`, with the same text, pattern, limits and demands. Awaiting a second reader.
+- Two tests in `tests/faults/test_runaway_threads.py` needed a step that ignores its cancel, and `regexp_replace` [no longer does](security-cancelled-regex-restarts-a-node.md). As that file prescribes, they use another: `regexp_instr`, with the same text, pattern, limits and demands. A second reader, who read them but did not run them, found them as strict: only the query changed, it too searches three million times with no check, and both tests still fail unless a node restarts. They rest on [an open bug](security-cancelled-regexp-instr-restarts-a-node.md), whose fix must give them another step.
