@@ -347,6 +347,7 @@ files that have since moved, and targets such as `make bench-faults`, which is n
 - [Where the time went on 400 machines, before this round](830-where-the-time-went-before.md)
 - [A benchmark of the day](831-a-benchmark-of-the-day.md)
 - [The day on 400 machines, before and after this round](832-the-day-on-400-machines.md)
+- [The day on 400 machines, again](833-the-day-on-400-machines-again.md)
 - [An exact answer has all that came before its submit](840-current-exact-answers.md)
 - [Only the owner knows whether files are a compaction](841-only-the-owner-knows-a-compaction.md)
 - [Writing blocks to HDFS](842-writing-blocks-to-hdfs.md)
