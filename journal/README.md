@@ -359,5 +359,6 @@ files that have since moved, and targets such as `make bench-faults`, which is n
 - [Scans that read less](870-scans-that-read-less.md)
 - [Packing after the first read](871-packing-after-the-first-read.md)
 - [Cliffs](872-cliffs.md)
+- [Asking for a table's check by a call](900-checks-by-a-call.md)
 - [Where the new features meet](960-where-the-new-features-meet.md)
 - [Work that is only in the history](792-work-that-is-only-in-the-history.md)

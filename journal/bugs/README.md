@@ -6,8 +6,8 @@
 | Wrong answers | 332 | 14 |
 | Crashes and hangs | 78 | 16 |
 | Security | 30 | 5 |
-| Other broken promises | 187 | 64 |
-| **All** | 705 | 101 |
+| Other broken promises | 187 | 65 |
+| **All** | 705 | 102 |
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
 
@@ -654,6 +654,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
+| [On a large, busy cluster, an exact lookup is slower than in `3d0ee349`](jobs-lookups-of-large-tables-are-slower.md) | **open** | new, in `966a8248` |
 | [A node whose folder was deleted cannot spill until it is restarted](jobs-lost-folder-never-spills.md) | fixed | new, in `6bb287f8` |
 | [During a rolling upgrade, a continuous query that only the new build can run is handed to the old one, which ends it](jobs-new-query-goes-to-the-old-build.md) | **open** | new, in `6bb287f8` |
 | [A node that was frozen during an upgrade to a new format rejoins with its old build, and then no node of the new one can start](jobs-old-build-wakes-and-rejoins.md) | **open** | new |
